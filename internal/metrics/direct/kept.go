@@ -16,6 +16,10 @@ import (
 
 // A dashboard asks for the same graph again and again, a few steps further on. So an aggregation
 // keeps its groups, and next time computes only the steps that new samples can have changed.
+//
+// The answer must also have the warnings of the whole span, and two senders of one series show only in many samples.
+// So a graph is kept only while no series has even the first sign of that, which takes six samples at most (series.Suspect).
+// The scan of the new steps reads far enough back to see such a sign. If it finds one, the whole span is computed.
 
 // Keeper holds what aggregations have kept.
 type Keeper interface {
@@ -32,6 +36,8 @@ type Kept struct {
 	grid   Grid
 	groups table[span[Cell]]
 	notes  []string
+	// Its scans have read up to maxTime, and found that the slowest series has this spacing.
+	maxTime, spacing int64
 }
 
 const (
@@ -39,6 +45,13 @@ const (
 	minKeptSteps = 8
 	// The steps of this long are computed again besides, since it takes some minutes of samples to show that two senders share a series.
 	overlap = int64(5 * time.Minute / time.Millisecond)
+
+	// A scan of new steps begins signSpacings of the slowest series before the first new sample, within these bounds.
+	// The lower one holds three turns of two senders that each write once a minute.
+	signSpacings           = 5
+	minContext, maxContext = 200_000, 30 * 60_000
+	// It also reads at least this much in all, which costs nothing while a sheet has it.
+	minScanned = 5 * 60_000
 )
 
 // sameness says whether each series of a selector is one whose samples do not depend on the span that is read.
@@ -47,6 +60,7 @@ type sameness struct {
 	required bool
 	broken   atomic.Bool
 	series   atomic.Int64 // so far
+	spacing  atomic.Int64 // the longest usual one of any series so far
 }
 
 var errNotSame = errors.New("a series must be read over the whole span")
@@ -58,6 +72,20 @@ func (s *sameness) breaks() error {
 	return nil
 }
 
+// noteSpacing looks at the first samples of a series. It takes two spacings together, since those of two senders
+// alternate, and the shortest of three such pairs, so that one gap does not count.
+func (s *sameness) noteSpacing(t []int64) {
+	if len(t) >= 5 {
+		s.raiseSpacing(min(t[2]-t[0], t[3]-t[1], t[4]-t[2]) / 2)
+	}
+}
+
+func (s *sameness) raiseSpacing(spacing int64) {
+	for known := s.spacing.Load(); known < spacing && !s.spacing.CompareAndSwap(known, spacing); {
+		known = s.spacing.Load()
+	}
+}
+
 // fromKept is fromLines for an aggregation of one selector's series.
 func (a *aggregation) fromKept(ctx context.Context, memory *account) (groups table[span[Cell]], err error) {
 	key, ahead := a.key()
@@ -67,18 +95,23 @@ func (a *aggregation) fromKept(ctx context.Context, memory *account) (groups tab
 		a.store.Keeper.Keep(key, kept)
 		return kept.groups, memory.add(int(kept.Bytes))
 	}
+	a.input.selector.Wary = wanted
 	err = errNotSame
 	if kept != nil && kept.grid.Start <= a.steps.Start && kept.grid.Start-kept.grid.Before <= a.steps.Start-a.steps.Before && sameBefore > a.steps.Start {
 		changed := min(min(sameBefore, kept.grid.at(kept.grid.Steps)+ahead)-ahead, a.steps.at(a.steps.Steps))
 		if reused := a.steps.from(changed-overlap) - 1; reused > a.steps.Steps/4 {
-			groups, err = a.extend(ctx, kept, reused, memory)
+			groups, err = a.extend(ctx, kept, reused, sameBefore, memory)
 		}
 	}
 	if errors.Is(err, errNotSame) {
 		groups, err = a.fromLines(ctx, memory)
 	}
 	if err == nil && wanted && !a.input.sameness.broken.Load() {
-		a.store.Keeper.Keep(key, &Kept{memory.held.Load(), a.input.sameness.series.Load(), a.steps, groups, slices.Collect(maps.Keys(a.Annotations))})
+		a.store.Keeper.Keep(key, &Kept{
+			Bytes: memory.held.Load(), Series: a.input.sameness.series.Load(),
+			grid: a.steps, groups: groups, notes: slices.Collect(maps.Keys(a.Annotations)),
+			maxTime: a.input.selector.MaxTime, spacing: a.input.sameness.spacing.Load(),
+		})
 	}
 	return groups, err
 }
@@ -108,7 +141,7 @@ func (a *aggregation) key() (key string, ahead int64) {
 }
 
 // extend takes the first steps from what was kept, and computes the rest.
-func (a *aggregation) extend(ctx context.Context, kept *Kept, reused int, memory *account) (groups table[span[Cell]], err error) {
+func (a *aggregation) extend(ctx context.Context, kept *Kept, reused int, sameBefore int64, memory *account) (groups table[span[Cell]], err error) {
 	rest := *a
 	rest.steps = Grid{Start: a.steps.at(reused), Step: a.steps.Step, Steps: a.steps.Steps - reused, After: a.steps.After}
 	a.counting = a.inCounter
@@ -116,6 +149,10 @@ func (a *aggregation) extend(ctx context.Context, kept *Kept, reused int, memory
 		return nil, errNotSame // a subquery has no step there
 	}
 	rest.input.sameness.required = true
+	whole, scanned := a.input.selector, rest.input.selector
+	from := min(sameBefore, kept.maxTime, whole.MaxTime) - min(max(signSpacings*(kept.spacing+kept.spacing/50), minContext), maxContext)
+	scanned.MinTime = max(min(scanned.MinTime, from, whole.MaxTime-minScanned), whole.MinTime)
+	scanned.Wary = true
 	scratch := a.account()
 	defer scratch.release()
 	computed, err := rest.fromLines(ctx, scratch)
@@ -125,6 +162,7 @@ func (a *aggregation) extend(ctx context.Context, kept *Kept, reused int, memory
 	if slices.ContainsFunc(kept.notes, func(note string) bool { return a.Annotations[note] == nil }) {
 		return nil, errNotSame // there is no telling which steps it was about
 	}
+	a.input.sameness.raiseSpacing(max(kept.spacing, rest.input.sameness.spacing.Load()))
 	w := a.worker(ctx, 0)
 	take := func(from table[span[Cell]], shift, until int) error {
 		for key, g := range from {

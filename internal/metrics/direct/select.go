@@ -51,7 +51,7 @@ func (p *Plan) selector(n *parser.VectorSelector, g Grid, width int64, counter, 
 			if one.ToldApart {
 				p.ToldApart.Store(true)
 			}
-			if !one.AsStored || one.Doubt != 0 {
+			if !one.AsStored || one.Doubt != 0 || one.Suspect {
 				if err := t.sameness.breaks(); err != nil {
 					return err
 				}
@@ -64,6 +64,7 @@ func (p *Plan) selector(n *parser.VectorSelector, g Grid, width int64, counter, 
 					return err
 				}
 			}
+			t.sameness.noteSpacing(c.Times)
 			return out(w, families.of(w).pairsOf(one), c)
 		})
 	}

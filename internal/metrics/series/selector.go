@@ -41,6 +41,8 @@ type Selector struct {
 	Counter bool
 	// Unmoved, beside Counter, says that every sample must keep its time.
 	Unmoved bool
+	// Wary asks that Series.Suspect be set.
+	Wary bool
 
 	// ready has, for some of Matchers, what an earlier Filter has compiled.
 	ready map[*labels.Matcher]*regex.Matcher

@@ -121,6 +121,8 @@ type Series struct {
 	Deltas []Delta
 	// AsStored says that it has no source, and that nothing was made of its points.
 	AsStored bool
+	// Suspect, beside AsStored, says that it has the beginning of what two senders write. So a longer or a shorter span might be doubted.
+	Suspect bool
 	// ToldApart says that it was given a label that the query does not name.
 	ToldApart bool
 }

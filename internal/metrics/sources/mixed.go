@@ -65,6 +65,41 @@ func (r *reading) looksMixed(s *series.Series) bool {
 	return strings.HasSuffix(s.Name, "_total") && saws(floats, 8) // a gauge may have the name
 }
 
+// beginsToLookMixed reports whether a series of floats has a sign that looksMixed needs, here or in any span with later samples or
+// without the first. Each sign takes six samples at most. So a scan of a few minutes can stand for one of an hour.
+func (r *reading) beginsToLookMixed(s *series.Series) bool {
+	const fewest, most = 4, 6 // samples, of which inPairs asks less than of more
+	c := s.Columns
+	if c == nil || c.Traits&series.Even == 0 && endsUnevenly(c.Times, most) {
+		floats := r.pointsOf(s).Floats
+		for count := fewest; count <= min(most, len(floats)); count++ {
+			if inPairs(floats[len(floats)-count:]) {
+				return true
+			}
+		}
+	}
+	if !r.Counter && !strings.HasSuffix(s.Name, "_total") || c != nil && onlyResets(c) {
+		return false
+	}
+	floats := r.pointsOf(s).Floats
+	for i := 1; i+1 < len(floats) && r.Counter; i++ {
+		if isDip(floats, i) {
+			return true
+		}
+	}
+	return saws(floats, 2)
+}
+
+// endsUnevenly reports whether, among the last few times, a spacing is a tenth longer than the next or shorter.
+func endsUnevenly(t []int64, few int) bool {
+	for i := max(len(t)-few, 0) + 2; i < len(t); i++ {
+		if a, b := t[i-1]-t[i-2], t[i]-t[i-1]; 10*max(a, b) > 11*min(a, b) {
+			return true
+		}
+	}
+	return false
+}
+
 // rhythmOf stands for some timestamps.
 type rhythmOf struct {
 	columns *series.Columns
@@ -161,13 +196,17 @@ func alternate(a, b, c int64, times int) bool {
 func dips(floats []series.Float) bool {
 	const around = 4
 	for i := 1; i+1 < len(floats); i++ {
-		before, low, after := floats[i-1].F, floats[i].F, floats[i+1].F
-		if low < before && before <= after && 20*(after-low) < low &&
-			!slices.ContainsFunc(floats[max(i-around, 0):min(i+around+1, len(floats))], func(f series.Float) bool { return 2*f.F > 3*low }) {
+		farAbove := func(f series.Float) bool { return 2*f.F > 3*floats[i].F }
+		if isDip(floats, i) && !slices.ContainsFunc(floats[max(i-around, 0):min(i+around+1, len(floats))], farAbove) {
 			return true
 		}
 	}
 	return false
+}
+
+func isDip(floats []series.Float, i int) bool {
+	before, low, after := floats[i-1].F, floats[i].F, floats[i+1].F
+	return low < before && before <= after && 20*(after-low) < low
 }
 
 // saws reports whether a counter falls so many times in quick succession, each time from higher up, as when two counters take turns.

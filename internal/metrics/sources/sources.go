@@ -221,6 +221,7 @@ func (r *reading) take(s *series.Series) error {
 			r.lone.Pairs = s.Pairs[1:]
 		}
 		r.noteMixed(&r.lone)
+		r.lone.Suspect = r.Wary && !sourced && r.beginsToLookMixed(&r.lone)
 		return r.emit(&r.lone)
 	}
 	r.name, r.job = s.Name, s.Job

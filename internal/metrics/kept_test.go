@@ -1,0 +1,308 @@
+package metrics
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/keys"
+	"pail/internal/metrics/query"
+	"pail/internal/metrics/series"
+	"pail/internal/signal"
+	"pail/internal/signal/signaltest"
+)
+
+var keptSeeds = flag.Uint64("kept.seeds", 8, "how many dashboards TestARefreshedGraphIsTheOneThatIsComputedAnew draws")
+
+// dashboard is a store whose graphs are asked for again and again.
+type dashboard struct {
+	*drawnStore
+	// unflushed has the rows of each commit since the last flush, of which the first has the number flushed.
+	unflushed [][]row
+	flushed   int
+	covered   []func(row) bool
+	// sourced says that some senders are a pair or use OTLP, which the engine's list of rows knows nothing of.
+	sourced bool
+}
+
+// snapshot is how a query sees a dashboard's store.
+type snapshot struct {
+	uncached bool
+	lacks    []signal.Ref
+}
+
+type snapshotKey struct{}
+
+type dashboardSignal struct{ signal.Signal }
+
+func (s dashboardSignal) NewTail(r keys.Range, blocks []signal.Block) signal.Tail {
+	return dashboardTail{s.Signal.NewTail(r, blocks).(drawnTail)}
+}
+
+type dashboardTail struct{ drawnTail }
+
+func (t dashboardTail) Scan(ctx context.Context, v signal.View, request []byte) ([]byte, error) {
+	seen := ctx.Value(snapshotKey{}).(snapshot)
+	v.Deleted, v.Uncached = t.of.deleted, seen.uncached
+	v.Visible = func(commit signal.Ref) bool { return !slices.Contains(seen.lacks, commit) }
+	return t.shard.Scan(ctx, v, request)
+}
+
+// snapshotScanner scans at one snapshot.
+type snapshotScanner struct {
+	signal.Scanner
+	snapshot
+	memory int64
+}
+
+func (s snapshotScanner) Scan(ctx context.Context, r keys.Range, request []byte) ([][]byte, error) {
+	return s.Scanner.Scan(context.WithValue(within(ctx, s.memory), snapshotKey{}, s.snapshot), r, request)
+}
+
+// target draws one series from some time to another. It may be reset, miss scrapes and end with a marker.
+func (d dice) target(set labels.Labels, from, to, every int64) (rows []row) {
+	count, jitter := float64(d.IntN(3)*1000), oneOf[int64](d, 1, 1, 1, 40)
+	for at := from + d.Int64N(every); at < to; at += every {
+		count += float64(d.IntN(40)) / 4
+		switch d.IntN(150) {
+		case 0:
+			count = 0
+		case 1:
+			continue
+		}
+		rows = append(rows, row{labels: set, t: at + d.Int64N(jitter), f: count})
+	}
+	if d.IntN(2) == 0 {
+		rows = append(rows, row{labels: set, t: to + every, f: stale})
+	}
+	return rows
+}
+
+// intruder draws what something else writes to a series for a while, which may be too short for a warning.
+func (d dice) intruder(own []row, every int64) (rows []row) {
+	first := d.IntN(len(own))
+	own = own[first:min(first+1+d.IntN(9), len(own)-1)]
+	after := oneOf(d, 0, 300, every/4, every/2)
+	change := oneOf(d,
+		func(f float64) float64 { return f },
+		func(f float64) float64 { return f - 1 },
+		func(f float64) float64 { return f / 2 },
+		func(f float64) float64 { return f + 5000 },
+	)
+	for _, r := range own {
+		rows = append(rows, row{labels: r.labels, t: r.t + after, f: change(r.f)})
+	}
+	return rows
+}
+
+func (s *dashboard) drawRows(from, to int64) (rows []row) {
+	d := s.dice
+	for _, name := range []string{"a_total", "b", "c_total"} {
+		every := oneOf[int64](d, 5, 15, 15, 15, 30, 60, 150) * second
+		intruded := d.IntN(12)
+		for i := range 8 {
+			set := labels.NewBuilder(labels.FromStrings("__name__", name, "job", oneOf(d, "api", "api", "db"), "i", strconv.Itoa(i%3), "z", strconv.Itoa(i)))
+			begins, ends := oneOf(d, from, from, from+d.Int64N(to-from)/2), oneOf(d, to, to, to-d.Int64N(to-from)/3)
+			if s.sourced && name == "c_total" && i < 2 {
+				label := oneOf(d, "__replica__", series.SentLabels[series.Sender])
+				rows = append(rows, d.target(set.Set(label, "b").Labels(), to-d.Int64N(to-from), ends, every)...)
+				set.Set(label, "a")
+			}
+			own := d.target(set.Labels(), begins, ends, every)
+			if rows = append(rows, own...); i == intruded && len(own) > 0 {
+				rows = append(rows, d.intruder(own, every)...)
+			}
+		}
+	}
+	return rows
+}
+
+func (d dice) panel() query.Query {
+	selector := oneOf(d, "a_total", "a_total", "b", "c_total") + oneOf(d, "", "", `{job="api"}`, `{i!="1"}`)
+	offset := oneOf(d, "", "", "", "", " offset 2m", " offset -45s")
+	input := oneOf(d, selector+offset, "rate("+selector+"[1m]"+offset+")", "increase("+selector+"[5m])", d.overTime(selector+oneOf(d, "[20s]", "[1m]", "[2m]")+offset),
+		"max_over_time(irate("+selector+"[1m])[2m:20s])")
+	grouping := oneOf(d, "", "by (i)", "by (job, z)", "without (z)")
+	return query.Query{Text: fmt.Sprintf("%s %s (%s)", oneOf(d, "count", "group", "sum", "sum", "avg"), grouping, "abs("+input+")"), Step: oneOf[int64](d, 15, 15, 20, 60) * second}
+}
+
+func (s *dashboard) commit(rows []row) {
+	_, err := s.Commit(writeOf(s, tenant, nil, rows...))
+	require.NoError(s, err)
+	s.unflushed = append(s.unflushed, rows)
+}
+
+// upkeep may flush, trim, merge, delete, and split or join the shards.
+func (s *dashboard) upkeep() {
+	d := s.dice
+	if d.IntN(5) == 0 {
+		require.NoError(s, s.Flush(s.Context()))
+		s.rows = append(s.rows, slices.Concat(s.unflushed...)...)
+		s.flushed += len(s.unflushed)
+		s.unflushed = nil
+	}
+	if d.IntN(3) == 0 {
+		s.Trim()
+	}
+	if d.IntN(30) == 0 {
+		require.NoError(s, s.Merge(s.Context(), forever))
+	}
+	if d.IntN(40) == 0 {
+		require.NoError(s, s.Restart(s.Context(), s.cuts(), d.IntN(3) > 0))
+	}
+	if d.IntN(300) == 0 {
+		s.covered = append(s.covered, s.delete(`{i="1"}`))
+	}
+}
+
+// drawSnapshot may leave out some commits, and returns the rows of the others.
+func (s *dashboard) drawSnapshot() (lacks []signal.Ref, rows naive) {
+	rows = slices.Clone(s.rows)
+	older := s.dice.IntN(4) == 0
+	for i, committed := range s.unflushed {
+		if older && s.dice.IntN(2) == 0 {
+			lacks = append(lacks, signal.Ref(s.flushed+i))
+		} else {
+			rows = append(rows, committed...)
+		}
+	}
+	for _, covers := range s.covered {
+		rows = slices.DeleteFunc(rows, covers)
+	}
+	return lacks, rows
+}
+
+func (s *dashboard) client(seen snapshot, memory int64) query.Client {
+	return query.Client{Scanner: snapshotScanner{s.Scanner(tenant), seen, memory}, Hasher: hasher, Tenant: tenant}
+}
+
+// requireTheSameWithNothingKept returns the answer.
+func requireTheSameWithNothingKept(t *testing.T, keeping, anew query.Client, q query.Query) query.Result {
+	var results [2]query.Result
+	for i, c := range []query.Client{anew, keeping} {
+		statement, err := query.Parse(q)
+		require.NoError(t, err)
+		results[i], err = c.Evaluate(t.Context(), statement)
+		require.NoError(t, err, q)
+	}
+	require.Equal(t, results[0].Notes, results[1].Notes, q)
+	requireSamePoints(t, results[0].Value, results[1].Value, q)
+	return results[1]
+}
+
+// refresh asks for all the graphs at the same time, and returns how many warn of two senders.
+func (s *dashboard) refresh(graphs []query.Query, memory int64) int64 {
+	var asking sync.WaitGroup
+	var warned atomic.Int64
+	for _, q := range graphs {
+		q.End = (s.now - oneOf[int64](s.dice, 0, 0, 0, 0, 0, 15*second, 3*minute)) / q.Step * q.Step
+		q.Start = q.End - 20*minute
+		q.End += oneOf(s.dice, 0, 0, 0, q.Step/2)
+		lacks, rows := s.drawSnapshot()
+		byEngine := s.dice.IntN(8) == 0 && !(s.sourced && strings.Contains(q.Text, "c_total"))
+		asking.Go(func() {
+			keeping := s.client(snapshot{lacks: lacks}, memory)
+			result := requireTheSameWithNothingKept(s.T, keeping, s.client(snapshot{uncached: true, lacks: lacks}, 0), q)
+			if strings.Contains(fmt.Sprint(result.Warnings), twoSenders) {
+				warned.Add(1)
+			}
+			if byEngine {
+				requireSameAnswer(s, rows, keeping, q)
+			}
+		})
+	}
+	asking.Wait()
+	return warned.Load()
+}
+
+func TestARefreshedGraphIsTheOneThatIsComputedAnew(t *testing.T) {
+	t.Parallel()
+	var warned int64
+	for seed := range *keptSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			d := dice{rand.New(rand.NewPCG(seed, 60))}
+			s := &dashboard{drawnStore: &drawnStore{bench: &bench{T: t, now: epoch - 35*minute}, dice: d}, sourced: seed%4 == 3}
+			s.Store = signaltest.New(dashboardSignal{drawnSignal{newAt(&s.now), s.drawnStore}}, s.cuts())
+			// The least of these has no room to keep anything, and the next drops one graph for another.
+			memory := oneOf[int64](d, 0, 0, 0, 1<<20, 8<<20, 64<<20)
+			graphs := []query.Query{d.panel(), d.panel(), d.panel(), d.panel(), d.panel()}
+			graphs = append(graphs, graphs[0])
+			for unsent := s.drawRows(epoch-50*minute, epoch); s.now <= epoch && !t.Failed(); s.now += oneOf[int64](d, 1, 7, 15, 15, 30, 100) * second {
+				var due []row
+				unsent = slices.DeleteFunc(unsent, func(r row) bool {
+					sent := r.t <= s.now && (r.t > s.now-100*second && d.IntN(30) > 0 || d.IntN(10) == 0 || s.flushed == 0 && d.IntN(50) > 0)
+					if sent {
+						due = append(due, r)
+					}
+					return sent
+				})
+				s.commit(due)
+				if d.IntN(10) == 0 {
+					s.commit(oneOf(d, s.unflushed...))
+				}
+				s.upkeep()
+				warned += s.refresh(graphs, memory)
+			}
+		})
+	}
+	require.Positive(t, warned)
+}
+
+// twoSendersLater writes one sender's counter for an hour, and then another's too. It asks for a graph after each scrape.
+func twoSendersLater(t *testing.T, text string, every int64, other func(own row, scrape int) (row, bool)) {
+	s := &dashboard{drawnStore: &drawnStore{bench: &bench{T: t, now: epoch - 60*minute}}}
+	s.Store = signaltest.New(dashboardSignal{drawnSignal{newAt(&s.now), s.drawnStore}}, nil)
+	warned := false
+	for scrape := -int(60 * minute / every); s.now < epoch+70*minute; scrape++ {
+		own := row{labels: labels.FromStrings("__name__", "a_total"), t: s.now, f: float64(100_000 + 10*scrape)}
+		rows := []row{own}
+		if r, sent := other(own, scrape); sent && scrape >= 0 {
+			rows = append(rows, r)
+		}
+		s.commit(rows)
+		s.now += every
+		if scrape >= -3 {
+			q := query.Query{Text: text, Start: s.now - 60*minute, End: s.now, Step: 15 * second}
+			result := requireTheSameWithNothingKept(t, s.client(snapshot{}, 0), s.client(snapshot{uncached: true}, 0), q)
+			warned = warned || len(result.Warnings) > 0
+		}
+	}
+	require.True(t, warned)
+}
+
+func TestAKeptGraphWarnsOfSlowSendersThatTakeTurns(t *testing.T) {
+	for _, text := range []string{"sum(rate(a_total[5m]))", "sum(a_total)"} {
+		for _, every := range []int64{30 * second, 2 * minute, 5 * minute} {
+			twoSendersLater(t, text, every, func(own row, _ int) (row, bool) {
+				return row{labels: own.labels, t: own.t + every/2, f: own.f - 90_000}, true
+			})
+		}
+	}
+}
+
+func TestAKeptGraphWarnsOfTheLastSamplesOfASeriesThatLeavesIt(t *testing.T) {
+	s := &dashboard{drawnStore: &drawnStore{bench: &bench{T: t, now: epoch}}}
+	s.Store = signaltest.New(dashboardSignal{drawnSignal{newAt(&s.now), s.drawnStore}}, nil)
+	var rows []row
+	for _, at := range []int64{0, 15_000, 30_000, 45_000, 60_000, 75_000, 75_300, 90_000, 90_300} {
+		rows = append(rows, row{labels: labels.FromStrings("__name__", "b"), t: epoch - 55*minute + at, f: 1})
+	}
+	s.commit(rows)
+	warned := false
+	for ; s.now < epoch+8*minute; s.now += 15 * second {
+		q := query.Query{Text: "sum(count_over_time(b[1m]))", Start: s.now - 59*minute, End: s.now, Step: 15 * second}
+		result := requireTheSameWithNothingKept(t, s.client(snapshot{}, 0), s.client(snapshot{uncached: true}, 0), q)
+		warned = warned || len(result.Warnings) > 0
+	}
+	require.True(t, warned)
+}
