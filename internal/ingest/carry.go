@@ -122,6 +122,9 @@ func (w *Writer) arrive(t *trip, outcome Outcome, err error) {
 	}
 	if err == nil && t.flusher.Node != w.Self {
 		w.sender.lost = 0
+		if !outcome.Declined {
+			w.sender.aims.learn(w.Zone.Crew(), w.FlushInterval, t.flusher.Node, w.wallClock(t.began), outcome.Held)
+		}
 	}
 	for _, wr := range t.writes {
 		i := slices.Index(wr.flushers, t.flusher.Node)

@@ -29,10 +29,10 @@ func TestAWriteGoesToTheMemberThatFlushesNextAndToTheSparesLast(t *testing.T) {
 		beat := DefaultInterval / time.Duration(min(size, maxSpeedUp))
 		for ms := range 200 {
 			now := time.UnixMilli(1.8e12 + int64(ms))
-			order := slices.Collect(crew.inOrder(DefaultInterval, now))
+			order := slices.Collect(crew.inOrder(DefaultInterval, now, nil))
 			require.Equal(t, ranking[size:], order[size:])
 			for i, to := range order[:size] {
-				wait := crew.nextFlush(crew.rank(to.Node), DefaultInterval, now.Add(transit)).Sub(now.Add(transit))
+				wait := crew.nextFlush(crew.rank(to.Node), DefaultInterval, now.Add(leeway)).Sub(now.Add(leeway))
 				require.EqualValues(t, i, (wait-1)/beat)
 			}
 		}
@@ -60,6 +60,13 @@ func TestACrewSharesTheBytesEvenlyAndDeclinesNone(t *testing.T) {
 		require.Equal(t, before[rank][1], count(m)[1])
 	}
 	require.Less(t, o.p99(), 150*time.Millisecond, "a third of an interval, and two puts")
+}
+
+func TestWritesMeetTheirFlushesThoughClocksDifferByMilliseconds(t *testing.T) {
+	for _, skew := range []time.Duration{-11 * time.Millisecond, 4 * time.Millisecond, 9 * time.Millisecond} {
+		o := load(t, 8, 110e6, network{speed: 1e9, even: true, skew: skew}, calm)
+		require.Less(t, o.p99(), 150*time.Millisecond+2*skew.Abs(), "the longest time between two flushes, and two puts")
+	}
 }
 
 func TestHazard41ClocksThatDifferBySecondsCostAtMostAnInterval(t *testing.T) {

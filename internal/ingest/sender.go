@@ -32,6 +32,7 @@ type sender struct {
 	started time.Time
 	joined  bool // this node has been listed, or has waited long enough for that
 	convoys map[convoyID]*convoy
+	aims    aims
 	// lost is how many hand-overs in a row have not arrived. Until aloneUntil, there are no more.
 	lost       int
 	lastLost   time.Time
@@ -87,7 +88,7 @@ func (w *Writer) offer() (mayFlush bool) {
 	}
 	wanted := max(usual, late+1)
 	tried, able, reach := 0, 0, wanted
-	for to := range crew.inOrder(w.FlushInterval, w.wallClock(time.Now())) {
+	for to := range crew.inOrder(w.FlushInterval, w.wallClock(time.Now()), w.sender.aims) {
 		if w.unsent.empty() || w.sender.alone() || able >= wanted || tried >= reach {
 			break
 		}

@@ -169,6 +169,7 @@ func NewWriter(life context.Context, cfg Config) *Writer {
 	w.commits = cfg.Health.Kind("commit", stuckAfter)
 	w.sender.started = time.Now()
 	w.sender.shunned = map[commit.NodeID]shun{}
+	w.sender.aims = aims{}
 	w.sender.convoys = map[convoyID]*convoy{}
 	return w
 }

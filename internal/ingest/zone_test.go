@@ -143,6 +143,8 @@ type network struct {
 	even bool
 	// perPut, unless it is zero, is the speed of each connection.
 	perPut float64
+	// skew is how far a third of the clocks are ahead, and another third behind.
+	skew time.Duration
 	// These are the testZone's.
 	transit time.Duration
 	hosts   int
@@ -222,7 +224,7 @@ func offer(t *testing.T, ingesters int, bytes int, net network, meanwhile func(*
 		for i := range ingesters {
 			client := bucket.NewClient(uplink{store, net, &links[i%len(links)], make(chan struct{}, 1), &uploaded}, bucket.ClientOptions{})
 			defer client.Close()
-			zone.add(life, client, 100*time.Millisecond, 256<<20)
+			zone.add(life, client, 100*time.Millisecond, 256<<20).clock.skew.Store(int64(i%3-1) * int64(net.skew))
 		}
 		for _, m := range zone.members {
 			go m.Run(life)
