@@ -9,3 +9,30 @@ A machine of 32 cores carries a third of one zone's bytes at most, and has no ne
 2. What do the ingesters do in a cold start, and after a lost third?
 
 The smallest cluster that answers them is one zone at a third of the load: 66 ingesters on 6 machines, and 16 query nodes. The stand-in and the generators have 8 machines each.
+
+The run took 25 core-hours, with 3012ee29 and the steps' histograms. Hosts stole from 0 to 48% of each machine's time. These are the steps from second 30 to 130, in ms, by the nodes' own clocks:
+
+| Step | Median | p99 | Median that the profile alone would give |
+|---|---|---|---|
+| To the flusher and back | about 20 | | 0 |
+| Held for a flush | 27 | 99 | 17 |
+| Building the segment | 9 | 36 | 0 |
+| The segment, of 2.9 MB | 126 | 290 | 82 |
+| The record | 60 | 174 | 46 |
+| The whole | 250 | 479 | 145 |
+
+- **The segment has the largest excess.** Its two copies really cross a tunnel, and the stand-in then adds its 80 MB a second. A fourth flusher in each zone would save about 23 ms, and take the bill from about $6,700 to $8,450. It was not added.
+- **A fifth of the writes missed their flush,** and waited a whole period. I had guessed at slow hand-overs. But two flushers had all the misses, while a third got its writes 10 ms early, so the clocks differed.
+  A sender now learns from each reply when its write arrived by the flusher's clock. In virtual time, with clocks 11 ms ahead and behind, the p99 fell from 202 to 152 ms.
+  To raise one lead for all flushers at each miss was rejected on paper: once over 2% of the hand-overs are late for other reasons, it goes round the period for ever.
+- **The generators added more than any step.** They had three cores, of which hosts stole up to half, and their own lag had a p99 of 221 ms. They get four from now on.
+
+The cold start and the lost third each had one bad 10 s, so the second question needs three zones. Replacing all query nodes gave 392 reads up. One slow node had three shards of metrics to warm, and refused 46,100 scans in 20 s.
+Then the oldest shard waited 85 s for its turn to be flushed. All 303,729 answers were right, and the eight audits ended within a minute.
+
+## Three zones, before sheets
+
+The questions, for a run of four minutes at scale 1:
+
+1. Why does a cold start take 40 s in three zones, and a lost third give writes up, when one zone shows neither?
+2. Does [keeping overload where it is](overload-stays.md) end the collapse by itself, before reads are made cheaper?
