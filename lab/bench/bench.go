@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -192,6 +193,7 @@ func Run(ctx context.Context, c Config) (*Report, error) {
 	}
 	samples := r.monitor(load)
 	r.stopped = time.Now()
+	r.doubts.grant(cap(r.doubts.cores) - 1)
 	r.background.Wait()
 	for _, p := range r.peers {
 		p.background.Wait()
@@ -259,6 +261,8 @@ func newRunOn(f *fleet.Fleet, c Config, aged past) *run {
 	r.opens = r.begins.Add(c.Warmup)
 	r.closes = r.opens.Add(c.Duration)
 	r.ledger = newLedger(r)
+	r.doubts.cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+	r.doubts.grant(1)
 	r.client = c.loadClient(&r.meters)
 	r.recorder = newRecorder(c.scenario, r.opens)
 	backlog := max(4096, backlogSeconds*len(fleet.Signals)*r.fleet.Hosts()/c.Parts)

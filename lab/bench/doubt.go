@@ -72,14 +72,22 @@ type doubts struct {
 	// shared has every doubted count that this part made for all.
 	shared []keptAnswer
 
-	rechecking sync.Mutex
+	// cores holds a token for each that rechecks may take.
+	cores chan struct{}
+}
+
+// grant gives rechecks more cores.
+func (s *doubts) grant(cores int) {
+	for range cores {
+		s.cores <- struct{}{}
+	}
 }
 
 // recheck judges an answer on what this part knows. That takes several times as long for each step as the first check, and one
-// late part makes most answers need it. So they wait their turn for one core.
+// late part makes most answers need it. So they wait their turn for one core while the load lasts.
 func (r *run) recheck(q asked, d demand, answer reply) error {
-	r.doubts.rechecking.Lock()
-	defer r.doubts.rechecking.Unlock()
+	<-r.doubts.cores
+	defer r.doubts.grant(1)
 	memos := r.ledger.memos.Load()
 	known := r.ledger.history(d, answer.sent, answer.answered)
 	return memos.known.Check(q.Query, answer.body, known, memos.settled(r.ledger.owedBefore(d, answer.sent)))
