@@ -30,6 +30,11 @@ type benchCommand struct {
 	// docs/performance.md has a run with it.
 	HotService bool     `help:"One service sends half of all logs."`
 	Signals    []string `help:"Write and read only these." enum:"metrics,logs,traces" default:"metrics,logs,traces"`
+	// Mixed shows what the standard fleet hides: the cost and the answers of OTLP, pairs, resets, markers and queries that no cache has
+	// seen. It is off so that the standard figures can be compared. Turn it on after a change to how metrics are read, and add
+	// Repeated for what is kept between queries. See journal/benchmark.md.
+	Mixed    bool    `help:"Send metrics by OTLP and from pairs too, with resets and staleness markers, and never repeat a rule or a panel."`
+	Repeated float64 `placeholder:"F" help:"With --mixed, this share of the rules and panels do repeat."`
 	// RulesPerMinute shows what stored rules cost, and whether any evaluation is missed: none of 18,630 was, at scale 0.02. It is
 	// off because it adds to the standard load. Set it after a change to rules. See journal/alert-state.md.
 	RulesPerMinute int `placeholder:"N" help:"Also store this many rules, each evaluated once a minute, and count the evaluations missed."`
@@ -192,7 +197,10 @@ func (c *benchCommand) firstProfile() string {
 
 func (c *benchCommand) config() (bench.Config, error) {
 	config := bench.Config{
-		Fleet:  fleet.Config{Scale: c.Scale, Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1<<50)), HotService: c.HotService, Largest: c.Uneven.Largest},
+		Fleet: fleet.Config{
+			Scale: c.Scale, Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1<<50)), HotService: c.HotService, Largest: c.Uneven.Largest,
+			Mixed: c.Mixed, Repeated: c.Repeated,
+		},
 		Warmup: c.Warmup, Duration: time.Duration(c.Seconds) * time.Second, Settle: c.Settle,
 		Ingesters: c.IngestURLs, Queriers: c.QueryURLs, Store: c.S3URL, Progress: os.Stderr, RulesPerMinute: c.RulesPerMinute,
 		KillEvery: c.KillEvery, KillQueriersAt: c.KillQueriersAt, RollingRestart: c.RollingRestart, KillAll: c.KillAll,
@@ -208,6 +216,8 @@ func (c *benchCommand) config() (bench.Config, error) {
 		return config, errors.New("--minute and --capacity must be at least 1, and --wait not negative")
 	case !(c.Uneven.Largest >= 0 && c.Uneven.Largest < 1):
 		return config, errors.New("--largest must lie between 0 and 1")
+	case c.Repeated != 0 && !(c.Mixed && c.Repeated > 0 && c.Repeated <= 1):
+		return config, errors.New("--repeated needs --mixed, and must lie between 0 and 1")
 	case c.KillQueriersAt >= config.Duration:
 		return config, errors.New("--kill-queriers-at must be less than --seconds")
 	case c.OneNode && (c.Ingesters > 0 || c.Queriers > 0 || c.KillEvery > 0 || c.KillQueriersAt > 0):

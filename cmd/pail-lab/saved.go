@@ -55,7 +55,8 @@ func (c *benchCommand) runFromSavedStore(ctx context.Context) error {
 		return fmt.Errorf("%s was aged with %s: leave out the flags that differ, or use another directory", c.Saved.SavedStore, strings.Join(flags, ", "))
 	}
 	c.Scale = history.Fleet.Scale
-	history.Settled = false // the new nodes' caches are empty
+	history.Fleet.Repeated = c.Repeated // it changes no row
+	history.Settled = false             // the new nodes' caches are empty
 	fmt.Fprintf(os.Stderr, "starting from the saved store, with every clock set back to %s\n", history.End().Format(time.DateTime))
 	clock.Set(time.Until(history.End()))
 	c.storeArgs = []string{"--from", c.Saved.objects()}
@@ -74,6 +75,7 @@ func (c *benchCommand) unlike(h *bench.History) (flags []string) {
 	differs("--seed", c.Seed != 0, c.Seed, h.Fleet.Seed)
 	differs("--largest", c.Uneven.Largest != 0, c.Uneven.Largest, h.Fleet.Largest)
 	differs("--hot-service", c.HotService, c.HotService, h.Fleet.HotService)
+	differs("--mixed", c.Mixed, c.Mixed, h.Fleet.Mixed)
 	signals := signalsNamed(c.Signals)
 	differs("--signals", len(signals) < len(fleet.Signals), signals, h.Signals)
 	aged := signalsNamed(c.Age.AgeSignals)
@@ -94,7 +96,7 @@ func (c *benchCommand) saveStore(ctx context.Context) (*bench.History, error) {
 		return nil, fmt.Errorf("%s is unfinished, or still being aged: remove it or wait", c.Saved.SavedStore)
 	}
 	ageing := benchCommand{
-		Scale: c.Scale, Seed: c.Seed, HotService: c.HotService, Signals: c.Signals, Seconds: 1, Profile: "none",
+		Scale: c.Scale, Seed: c.Seed, HotService: c.HotService, Mixed: c.Mixed, Signals: c.Signals, Seconds: 1, Profile: "none",
 		Ingesters: c.ingesters(), Queriers: c.queriers(), OneNode: c.OneNode, StoreMemory: c.StoreMemory, Nodes: c.Nodes,
 		Age:       ageFlags{Age: new(c.age()), AgeSignals: c.Age.AgeSignals},
 		Uneven:    unevenFlags{Largest: c.Uneven.Largest},

@@ -25,7 +25,7 @@ func TestASavedStoreDropsNoFlag(t *testing.T) {
 	}
 	assert.Empty(t, unlike(""))
 	assert.Empty(t, unlike("--scale 0.02 --seed 7 --largest 0.4 --signals logs,metrics --age-signals metrics --age 10m"))
-	for _, flag := range []string{"--scale 0.1", "--seed 8", "--largest 0.5", "--hot-service", "--signals metrics", "--age-signals logs", "--age 70m", "--age 0"} {
+	for _, flag := range []string{"--scale 0.1", "--seed 8", "--largest 0.5", "--hot-service", "--mixed", "--signals metrics", "--age-signals logs", "--age 70m", "--age 0"} {
 		if got := unlike(flag); assert.Len(t, got, 1, flag) {
 			assert.Equal(t, strings.Fields(flag)[0], strings.Fields(got[0])[0])
 		}

@@ -345,7 +345,7 @@ func (a *ager) offerMissing(ctx context.Context, group *errgroup.Group) {
 
 func (a *ager) send(ctx context.Context, s fleet.Stretch) error {
 	buffer := a.bodies.Get().(*[]byte)
-	header := s.Header()
+	path, header := a.fleet.StretchRoute(s)
 	appendStretch := a.fleet.AppendStretch
 	if a.Cluster == nil {
 		header.Set("Content-Encoding", "snappy")
@@ -357,7 +357,7 @@ func (a *ager) send(ctx context.Context, s fleet.Stretch) error {
 	}
 	for try := 1; ; try++ {
 		sent := time.Now()
-		answer, ok := a.client.do(ctx, a.ingesters, request{class: ack, path: s.Signal.Path(), header: header, body: body, due: sent})
+		answer, ok := a.client.do(ctx, a.ingesters, request{class: ack, path: path, header: header, body: body, due: sent})
 		if ok {
 			a.rows.Add(int64(rows))
 			// An attempt that was refused unread may still hold the body, but nobody will store what it sends.

@@ -232,6 +232,8 @@ func (c Config) validate() error {
 	for _, p := range c.Peers {
 		if c.Age.Least > 0 || c.History.Begun() {
 			return errors.New("peers cannot be aged")
+		} else if c.Fleet.Mixed {
+			return errors.New("peers take only the standard fleet")
 		} else if c.Parts > 1 {
 			return errors.New("peers need the whole load from one generator")
 		} else if c.KillAll && p.Process == nil {

@@ -125,6 +125,9 @@ func inOrder(parts []*Report) ([]*Report, error) {
 	parts = slices.SortedFunc(slices.Values(parts), func(a, b *Report) int { return cmp.Compare(a.Part.Index, b.Part.Index) })
 	run := func(r *Report) string {
 		name := fmt.Sprintf("seed %d from %d+%g at scale %g in %d zones for %g+%g s", r.Seed, r.Part.Start, r.AgeSeconds, r.Scale, max(1, r.Zones), r.WarmupSeconds, r.Seconds)
+		if r.Mixed {
+			name += fmt.Sprintf(", mixed with %g repeated,", r.Repeated)
+		}
 		if r.Scenario != nil {
 			name += " of " + string(r.Scenario.Name)
 		}

@@ -90,13 +90,6 @@ func (r *run) translate(q fleet.Query) fleet.Query {
 	return q
 }
 
-func (r *run) writePath(s fleet.Signal) string {
-	if r.peer != nil {
-		return r.peer.writePath
-	}
-	return s.Path()
-}
-
 // call gets one of a peer's own paths, and notes a failure.
 func (r *run) call(ctx context.Context, path string) []byte {
 	if path == "" {

@@ -56,6 +56,8 @@ type Report struct {
 	Seed  uint64  `json:"seed"`
 	// Largest is the share of the largest service, unless that is the standard fleet's.
 	Largest       float64 `json:"largest,omitempty"`
+	Mixed         bool    `json:"mixed,omitempty"`
+	Repeated      float64 `json:"repeated,omitempty"`
 	Profile       string  `json:"profile,omitempty"`
 	Zones         int     `json:"zones,omitempty"`
 	Uneven        *Uneven `json:"uneven,omitempty"`
@@ -171,6 +173,7 @@ func (r *run) report(ctx context.Context, s *samples, settled *Settled) *Report 
 		Objects: to.store.Objects, StoredBytes: to.store.Bytes, Checked: r.meters.checked.Load(),
 		Folders: to.store.Folders, Faults: r.faults, Rules: r.rules, Settled: settled, Timeline: s.timeline, Sent: map[string]Sent{},
 	}
+	out.Mixed, out.Repeated = r.Fleet.Mixed, r.Fleet.Repeated
 	out.Unaudited = !r.audited
 	if s.measured < r.Duration && ctx.Err() != nil {
 		out.CutShort = new(s.measured.Seconds())

@@ -52,7 +52,8 @@ func (r *run) backfill(ctx context.Context) {
 		building <- struct{}{}
 		body, n := other.AppendStretch(make([]byte, 0, size), s)
 		<-building
-		_, ok := sender.do(ctx, r.ingesters, request{class: ack, path: s.Signal.Path(), header: s.Header(), body: body, due: time.Now()})
+		path, header := other.StretchRoute(s)
+		_, ok := sender.do(ctx, r.ingesters, request{class: ack, path: path, header: header, body: body, due: time.Now()})
 		if ok {
 			rows[s.Signal].Add(int64(n))
 		}

@@ -156,7 +156,8 @@ func (r *run) writeSurplus(ctx context.Context, f *fleet.Fleet, w fleet.Write, d
 	body := f.Request(w)
 	traffic := &r.meters.signals[w.Signal]
 	traffic.offer(body)
-	reply, ok := r.client.do(ctx, r.ingestersOf(w.Host), request{class: ack, path: w.Signal.Path(), header: w.Signal.Header(), body: body.Body, due: due})
+	path, header := f.Route(w.Signal, w.Host)
+	reply, ok := r.client.do(ctx, r.ingestersOf(w.Host), request{class: ack, path: path, header: header, body: body.Body, due: due})
 	r.observe(ack, due, reply.answered, ok)
 	if ok {
 		traffic.achieve(body)

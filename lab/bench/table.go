@@ -21,6 +21,9 @@ func (t *table) line(format string, args ...any) { t.text = fmt.Appendf(t.text, 
 func (out *Report) Table() string {
 	var t table
 	t.line("scale %g for %g s after %g s of warm-up, profile %q, seed %d", out.Scale, out.Seconds, out.WarmupSeconds, out.Profile, out.Seed)
+	if out.Mixed {
+		t.line("the mixed fleet, with %.0f%% of its rules and panels repeated", 100*out.Repeated)
+	}
 	if u := out.Uneven; u != nil {
 		t.line("uneven: %s were stopped %.0f%% of the time", strings.Join(u.Slowed, ", "), 100*u.Steal)
 	}

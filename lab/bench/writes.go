@@ -110,7 +110,9 @@ func (r *run) send(ctx context.Context, w fleet.Write, q request) (reply, bool) 
 		return reply{}, false
 	}
 	defer r.writeSlots.release()
-	q.path, q.header = r.writePath(w.Signal), w.Signal.Header()
+	if q.path, q.header = r.fleet.Route(w.Signal, w.Host); r.peer != nil {
+		q.path = r.peer.writePath
+	}
 	r.ledger.noteSent(w)
 	reply, ok := r.client.do(ctx, r.ingestersOf(w.Host), q)
 	if ok {

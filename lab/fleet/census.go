@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/url"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -76,17 +74,16 @@ type reading struct {
 }
 
 func (q *rawSamples) URL() string {
-	query := fmt.Sprintf("{job=%q,instance=~%q}[%ds]", q.instances[0].service.name, anyAddress(q.instances), CensusSeconds)
-	return "/api/v1/query?" + url.Values{"query": {query}, "time": {formatSeconds(q.atMs)}}.Encode()
-}
-
-// anyAddress returns a regular expression for those of some instances.
-func anyAddress(instances []*instance) string {
-	var addresses []string
-	for _, in := range instances {
-		addresses = append(addresses, regexp.QuoteMeta(in.address))
+	instances := matcher{label: "instance"}
+	for _, in := range q.instances {
+		instances.values = append(instances.values, in.address)
 	}
-	return strings.Join(addresses, "|")
+	matchers := fmt.Sprintf("job=%q,%s", q.instances[0].service.name, instances)
+	if q.fleet.mixed {
+		matchers += "," + notSecondServer
+	}
+	query := fmt.Sprintf("{%s}[%ds]", matchers, CensusSeconds)
+	return "/api/v1/query?" + url.Values{"query": {query}, "time": {formatSeconds(q.atMs)}}.Encode()
 }
 
 func (q *rawSamples) Check(body []byte, h History) error {
@@ -115,7 +112,7 @@ func (q *rawSamples) strikeOut(in *instance, got map[reading]int, h History) (ow
 	for second := q.fleet.secondAt(fromMs); second <= q.fleet.secondAt(q.atMs); second++ {
 		ms := q.fleet.dueMs(in.host, second)
 		for i, fam := range in.service.families {
-			if ms <= fromMs || ms > q.atMs || in.slot(i) != slotOf(second) || h.of(Metrics, in, in.scrapeSent(fam, second)) != Certain {
+			if ms <= fromMs || ms > q.atMs || in.slot(i) != slotOf(second) || in.fails(fam, second) || h.of(Metrics, in, in.scrapeSent(fam, second)) != Certain {
 				continue
 			}
 			for _, s := range fam.series {

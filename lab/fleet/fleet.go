@@ -42,6 +42,10 @@ type Config struct {
 	HotService bool
 	// Largest, if not zero, is the share of all series and lines that service 0 has, and of the queries that ask about it.
 	Largest float64 `json:",omitempty"`
+	// Mixed gives the fleet the senders of mixed.go and the queries of varied.go. See --mixed in cmd/pail-lab/bench.go.
+	Mixed bool `json:",omitempty"`
+	// Repeated is the share of a mixed fleet's rules and panels that come from a few for each service.
+	Repeated float64 `json:",omitempty"`
 	// Copy, if not zero, makes another fleet of the same size, whose rows no query of the original selects.
 	Copy int `json:",omitempty"`
 	// LinkErrors ties each error line to a failed span, or to none, as a reader of the demo expects.
@@ -59,6 +63,9 @@ type Fleet struct {
 	interest []float64 // the cumulative weight of services among queries
 	// linkErrors is Config.LinkErrors.
 	linkErrors bool
+	// These are Config.Mixed and Config.Repeated.
+	mixed    bool
+	repeated float64
 }
 
 type service struct {
@@ -85,6 +92,8 @@ type instance struct {
 	age     int // of its first pod at second 0
 	lines   float64
 	hops    []*hop
+	// crashEvery, if not zero, is the seconds after which its process starts again in the same pod.
+	crashEvery int
 }
 
 type host struct {
@@ -96,6 +105,7 @@ type host struct {
 	rotation  int   // of its scrape slots
 	series    int
 	instances []*instance
+	sender    sender
 }
 
 // New builds a fleet.
@@ -141,6 +151,9 @@ func New(c Config) *Fleet {
 	}
 	f.place()
 	f.connect()
+	if c.Mixed {
+		f.mix(c.Repeated)
+	}
 	return f
 }
 

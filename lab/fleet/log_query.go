@@ -181,7 +181,7 @@ func (q *logCount) URL() string {
 }
 
 func (q *logCount) Check(body []byte, h History) error {
-	g := newGrid("host_name", q.atMs, 1, 1)
+	g := newGrid([]string{"host_name"}, q.atMs, 1, 1)
 	fromNs, toNs := (q.atMs-q.windowMs)*int64(time.Millisecond), q.atMs*int64(time.Millisecond)
 	first, last := q.fleet.secondsHolding(fromNs, toNs)
 	_ = q.fleet.eachBatch(q.service.instances, first, last, h, func(b *batch, presence Presence) error {

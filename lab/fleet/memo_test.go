@@ -14,8 +14,7 @@ import (
 
 // answerAt returns the lowest right answer to a graph, but with one step's points far too high, and the steps that are then wrong.
 func answerAt(t *testing.T, q *metricQuery, h History, spoiled int) (body []byte, wrong []bool) {
-	g := q.newGrid()
-	q.addBounds(g, h, g.checks)
+	g := q.bounds(h)
 	var result []map[string]any
 	for group, bounds := range g.groups {
 		var points [][2]any
@@ -28,7 +27,7 @@ func answerAt(t *testing.T, q *metricQuery, h History, spoiled int) (body []byte
 			}
 			points = append(points, [2]any{float64(q.timeOf(step)) / secondMillis, fmt.Sprint(b.low)})
 		}
-		result = append(result, map[string]any{"metric": map[string]string{q.by: group}, "values": points})
+		result = append(result, map[string]any{"metric": map[string]string{q.by[0]: group}, "values": points})
 	}
 	body, err := json.Marshal(map[string]any{"status": "success", "data": map[string]any{"result": result}})
 	require.NoError(t, err)

@@ -14,20 +14,20 @@ type Stretch struct {
 	First, End int
 }
 
-// Header returns new headers for the request that AppendStretch makes.
-func (s Stretch) Header() http.Header {
-	h := s.Signal.Header()
-	if s.Signal != Metrics {
+// StretchRoute is Route for the request that AppendStretch makes.
+func (f *Fleet) StretchRoute(s Stretch) (string, http.Header) {
+	path, h := f.Route(s.Signal, s.Host)
+	if !f.isRemoteWrite(s.Signal, s.Host) {
 		h.Del("Content-Encoding")
 	}
-	return h
+	return path, h
 }
 
 // AppendStretch appends one request with the rows of all those writes, and counts them.
 // Nothing is compressed, which spares both sides much of their work.
 func (f *Fleet) AppendStretch(dst []byte, s Stretch) (body []byte, rows int) {
 	m := &message{dst}
-	if s.Signal == Metrics {
+	if f.isRemoteWrite(s.Signal, s.Host) {
 		m.b = append(m.b, make([]byte, snappyHeaderBytes)...)
 	}
 	for _, in := range f.hosts[s.Host].instances {
@@ -35,7 +35,7 @@ func (f *Fleet) AppendStretch(dst []byte, s Stretch) (body []byte, rows int) {
 			rows += f.appendInstance(m, s.Signal, in, second)
 		}
 	}
-	if s.Signal == Metrics {
+	if f.isRemoteWrite(s.Signal, s.Host) {
 		return frameAsSnappy(m.b, len(dst)), rows
 	}
 	return m.b, rows
@@ -50,7 +50,7 @@ func (f *Fleet) AppendSnappyStretch(dst []byte, s Stretch) (body []byte, rows in
 		return dst, 0
 	}
 	raw := c.raw
-	if s.Signal == Metrics {
+	if f.isRemoteWrite(s.Signal, s.Host) {
 		raw = raw[snappyHeaderBytes:]
 	}
 	c.block = s2.EncodeSnappy(c.block[:cap(c.block)], raw)

@@ -94,7 +94,7 @@ func (m *message) intAttribute(field int, key string, value int) {
 	m.close(pair)
 }
 
-// scoped appends an OTLP ResourceLogs or ResourceSpans with one scope, whose
+// scoped appends an OTLP ResourceMetrics, ResourceLogs or ResourceSpans with one scope, whose
 // rows come from fill. It appends nothing if fill reports no rows.
 func (m *message) scoped(in *instance, second int, scope string, fill func() int) int {
 	before := len(m.b)

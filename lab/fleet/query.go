@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 )
 
 // Presence is what a query's answer must show of a write.
@@ -57,14 +58,49 @@ func (b *bound) add(o bound) {
 	b.low, b.high, b.presence = b.low+o.low, b.high+o.high, max(b.presence, o.presence)
 }
 
+// aggregate takes in a series, whose bound is that of its result if it has one.
+func (b *bound) aggregate(aggregation string, o bound) {
+	if aggregation == "count" {
+		o.low, o.high = 1, 1
+	}
+	switch {
+	case aggregation == "sum" || aggregation == "count":
+		if o.presence != Certain {
+			o.low = 0
+		}
+		b.add(o)
+	case b.presence == Absent:
+		*b = o
+	case aggregation == "max":
+		*b = greater(*b, o)
+	default:
+		*b = greater(b.negated(), o.negated()).negated()
+	}
+}
+
+// greater bounds the greater of two results. Only one that is certain can raise the least that this is.
+func greater(a, b bound) bound {
+	if a.presence < b.presence {
+		a, b = b, a
+	}
+	if a.high = max(a.high, b.high); a.presence != Certain {
+		a.low = min(a.low, b.low)
+	} else if b.presence == Certain {
+		a.low = max(a.low, b.low)
+	}
+	return a
+}
+
+func (b bound) negated() bound { return bound{-b.high, -b.low, b.presence} }
+
 func (b bound) holds(value float64) bool {
 	const rounding = 1e-11
 	return value >= b.low*(1-rounding) && value <= b.high*(1+rounding)
 }
 
-// grid is the bounds of an aggregate, for each value of one label and each step.
+// grid is the bounds of an aggregate, for each value of some labels and each step.
 type grid struct {
-	by      string
+	by      []string
 	firstMs int64
 	stepMs  int64
 	steps   int
@@ -73,7 +109,7 @@ type grid struct {
 	checked []bool
 }
 
-func newGrid(by string, firstMs, stepMs int64, steps int) *grid {
+func newGrid(by []string, firstMs, stepMs int64, steps int) *grid {
 	return &grid{by: by, firstMs: firstMs, stepMs: stepMs, steps: steps, groups: map[string][]bound{}}
 }
 
@@ -84,6 +120,28 @@ func (g *grid) group(value string) []bound {
 		g.groups[value] = make([]bound, g.steps)
 	}
 	return g.groups[value]
+}
+
+// key names the group of a series, given its labels.
+func (g *grid) key(label func(name string) string) (key string) {
+	for i, name := range g.by {
+		if i > 0 {
+			key += ", "
+		}
+		key += label(name)
+	}
+	return key
+}
+
+// over divides sums by their counts.
+func (g *grid) over(counts *grid) *grid {
+	for key, sums := range g.groups {
+		for step, count := range counts.groups[key] {
+			sums[step].low /= max(1, count.high)
+			sums[step].high /= max(1, count.low)
+		}
+	}
+	return g
 }
 
 // point is a [seconds, "value"] pair.
@@ -109,12 +167,13 @@ func (g *grid) check(body []byte) error {
 		if r.Value != nil {
 			r.Values = append(r.Values, *r.Value)
 		}
+		group := g.key(func(name string) string { return r.Metric[name] })
 		for _, p := range r.Values {
 			step, onGrid := g.stepOf(p)
 			if !onGrid {
 				return fmt.Errorf("%v has a point at %s, which is on no step", r.Metric, p[0])
 			}
-			if err := g.take(r.Metric[g.by], step, p); err != nil && wrong.add(step) {
+			if err := g.take(group, step, p); err != nil && wrong.add(step) {
 				wrong.first = fmt.Errorf("%v at %s: %w", r.Metric, p[0], err)
 			}
 		}
@@ -122,7 +181,7 @@ func (g *grid) check(body []byte) error {
 	for value, bounds := range g.groups {
 		for step, b := range bounds {
 			if b.presence == Certain && g.checks(step) && wrong.add(step) {
-				wrong.first = fmt.Errorf("rows are missing: no point for %s=%q at %d ms, want %v to %v", g.by, value, g.firstMs+int64(step)*g.stepMs, b.low, b.high)
+				wrong.first = fmt.Errorf("rows are missing: no point for %s=%q at %d ms, want %v to %v", strings.Join(g.by, ", "), value, g.firstMs+int64(step)*g.stepMs, b.low, b.high)
 			}
 		}
 	}

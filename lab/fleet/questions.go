@@ -12,11 +12,14 @@ const (
 	maxQueried = 16
 )
 
-// Each method below draws one query of a kind. The same draw gives the same query.
+// Each method below draws one query of a kind. The same draw gives the same query. A mixed fleet has the rules and panels of varied.go.
 
 // Rule returns a 5-minute aggregate over one service.
 func (f *Fleet) Rule(draw uint64, at time.Time) Query {
 	r := rng(draw)
+	if f.mixed {
+		return f.variedRule(&r, at)
+	}
 	q := f.aggregate(&r, f.QueriedService(r.float()))
 	q.windowMs, q.firstMs, q.steps = ruleMillis, at.UnixMilli(), 1
 	return q
@@ -25,10 +28,13 @@ func (f *Fleet) Rule(draw uint64, at time.Time) Query {
 // Panel returns an hour's graph with a point every 15 seconds, of one service or of all.
 func (f *Fleet) Panel(draw uint64, at time.Time, allServices bool) Query {
 	r := rng(draw)
+	if f.mixed {
+		return f.variedPanel(&r, at, allServices)
+	}
 	q := f.aggregate(&r, f.QueriedService(r.float()))
 	if allServices {
 		q = f.newMetricQuery(0, r.intn(requestsFamily))
-		q.services, q.by = f.services, "namespace"
+		q.services, q.by = f.services, []string{"namespace"}
 	}
 	q.windowMs, q.steps = 4*stepMillis, historyMillis/stepMillis+1
 	q.firstMs = at.UnixMilli()/stepMillis*stepMillis - historyMillis
@@ -48,7 +54,10 @@ func (f *Fleet) aggregate(r *rng, service int) *metricQuery {
 
 // newMetricQuery aggregates a family in the way that suits its shape.
 func (f *Fleet) newMetricQuery(service, family int) *metricQuery {
-	q := &metricQuery{fleet: f, services: f.services[service : service+1], family: family, function: "avg_over_time", by: "zone"}
+	q := &metricQuery{
+		fleet: f, services: f.services[service : service+1], family: family,
+		function: "avg_over_time", aggregation: "sum", by: []string{"zone"}, stepMs: stepMillis,
+	}
 	fam := q.services[0].families[family]
 	if fam.shape <= histogram {
 		q.function = "rate"
@@ -56,7 +65,7 @@ func (f *Fleet) newMetricQuery(service, family int) *metricQuery {
 		q.function = "sum_over_time"
 	}
 	if labels := fam.series[0].labels; len(labels) > 0 {
-		q.by = labels[len(labels)-2]
+		q.by = []string{labels[len(labels)-2]}
 	}
 	return q
 }
@@ -154,12 +163,12 @@ func (f *Fleet) Probe(draw uint64, w Write) Query {
 
 func (f *Fleet) metricProbes(in *instance, second int) (probes []Query) {
 	for i, fam := range in.service.families {
-		if in.slot(i) != slotOf(second) || len(fam.series) > maxQueried || in.scrapeSent(fam, second) != second {
+		if in.slot(i) != slotOf(second) || len(fam.series) > maxQueried || in.scrapeSent(fam, second) != second || in.fails(fam, second) {
 			continue
 		}
 		q := &metricQuery{
-			fleet: f, services: []*service{in.service}, only: in, family: i, function: "count_over_time", by: "instance",
-			windowMs: ruleMillis, firstMs: f.dueMs(in.host, second), steps: 1,
+			fleet: f, services: []*service{in.service}, only: in, family: i, function: "count_over_time",
+			aggregation: "sum", by: []string{"instance"}, windowMs: ruleMillis, firstMs: f.dueMs(in.host, second), stepMs: stepMillis, steps: 1,
 		}
 		if fam.shape == memoryGauge || fam.shape == constantGauge { // never zero, so a missing sample shows
 			q.function = "sum_over_time"
@@ -179,7 +188,8 @@ func (f *Fleet) Audit(draw uint64, service int, at time.Time) []Query {
 func (f *Fleet) AuditSince(draw uint64, service, second int, at time.Time) []Query {
 	r := rng(draw)
 	q := f.aggregate(&r, service)
-	q.function, q.by, q.firstMs, q.steps = "count_over_time", "instance", at.UnixMilli(), 1
+	q.function, q.by, q.firstMs, q.steps = "count_over_time", []string{"instance"}, at.UnixMilli(), 1
+	q.firstServer = f.mixed // so that it is exact beside a write that was given up
 	q.windowMs = int64(f.secondAt(q.firstMs)-second+lateSeconds+3) * secondMillis
 	return []Query{q, &logCount{f, f.services[service], q.firstMs, q.windowMs}}
 }

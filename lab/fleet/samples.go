@@ -11,46 +11,99 @@ func (in *instance) slot(i int) int {
 
 func slotOf(second int) int { return (second%scrapeSeconds + scrapeSeconds) % scrapeSeconds }
 
-// scrapeSent returns the second whose write carries a family's samples of a second.
+// scrapeSent returns the second whose write carries a family's samples of a second. Of a pair, those are the first server's.
 func (in *instance) scrapeSent(f *family, second int) int {
-	if in.key.with(2).with(f.id).with(second).unit() < lateShare {
+	if in.host.firstIsDown(second) {
+		return unsent
+	} else if in.host.sender != staggeredPair && in.key.with(2).with(f.id).with(second).unit() < lateShare {
 		return second + lateSeconds
 	}
 	return second
 }
 
-// encodeTarget returns each of the targetLabels of the pod that runs at a second, encoded.
-func (in *instance) encodeTarget(second int) (labels [len(targetLabels)][]byte) {
+// targetValues returns those of the targetLabels, for the pod that runs at a second.
+func (in *instance) targetValues(second int) [len(targetLabels)]string {
 	generation, _ := in.pod(second)
-	m := message{make([]byte, 0, 320)}
 	s, h := in.service, in.host
-	for i, value := range [...]string{"prod-us-east-1", in.address, s.name, s.namespace, h.name, in.podName(generation), h.zone} {
-		start := len(m.b)
+	return [...]string{"prod-us-east-1", in.address, s.name, s.namespace, h.name, in.podName(generation), h.zone}
+}
+
+// encodeTarget returns each of the targetLabels of the pod that runs at a second, encoded. A pair's label comes with the first.
+func (in *instance) encodeTarget(second, server int) (labels [len(targetLabels)][]byte) {
+	m, start := message{make([]byte, 0, 320)}, 0
+	if in.host.isPair() {
+		m.label(replicaLabel, serverNames[server])
+	}
+	for i, value := range in.targetValues(second) {
 		m.label(targetLabels[i], value)
-		labels[i] = m.b[start:]
+		labels[i], start = m.b[start:], len(m.b)
 	}
 	return labels
 }
 
-// appendSamples appends the instance's part of a write. Late samples come first, as series want them in order.
-func (f *Fleet) appendSamples(m *message, in *instance, sent int) (rows int) {
-	values := make([]float64, 0, 160)
-	for _, second := range [...]int{sent - lateSeconds, sent} {
-		var target [len(targetLabels)][]byte
+// scraped is what one server has of one family at one time.
+type scraped struct {
+	family *family
+	server int
+	// podAt is a second at which the pod ran.
+	podAt  int
+	ms     int64
+	values []float64
+	// marks says that the values are staleness markers.
+	marks bool
+}
+
+// eachScraped visits the instance's part of a write. Late samples come first, as series want them in order.
+func (f *Fleet) eachScraped(in *instance, sent int, visit func(*scraped)) {
+	s, h := &scraped{values: make([]float64, 0, 160)}, in.host
+	read := func(second int, marks bool) {
+		s.podAt, s.marks = second, marks
+		s.values = in.appendValues(s.values[:0], s.family, second)
+		for i := 0; marks && i < len(s.values); i++ {
+			s.values[i] = staleMarker
+		}
+		visit(s)
+	}
+	scrapes := []struct{ second, server int }{{sent - lateSeconds, 0}, {sent, 0}, {sent - h.copySent(0), 1}}
+	if !h.isPair() {
+		scrapes = scrapes[:2]
+	}
+	for _, scrape := range scrapes {
+		second := scrape.second
+		s.server, s.ms = scrape.server, f.dueMs(h, second-scrape.server*h.lead())
 		for i, fam := range in.service.families {
-			if in.slot(i) != slotOf(second) || in.scrapeSent(fam, second) != sent {
+			if in.slot(i) != slotOf(second) || s.server == 0 && in.scrapeSent(fam, second) != sent {
 				continue
 			}
-			if target[0] == nil {
-				target = in.encodeTarget(second)
+			if s.family = fam; f.mixed && in.isNewPod(second) {
+				read(second-scrapeSeconds, true)
 			}
-			values = in.appendValues(values[:0], fam, second)
-			for j, value := range values {
-				m.timeSeries(&fam.series[j], &target, value, f.dueMs(in.host, second))
-			}
-			rows += len(values)
+			read(second, in.fails(fam, second))
 		}
 	}
+}
+
+// appendSamples appends the instance's part of a write.
+func (f *Fleet) appendSamples(m *message, in *instance, sent int) (rows int) {
+	var target [len(targetLabels)][]byte
+	var podAt, server int // of the target
+	f.eachScraped(in, sent, func(s *scraped) {
+		rows += len(s.values)
+		if in.host.sender == otlpSender {
+			m.scoped(in, s.podAt, "app.meter", func() int {
+				f.otlpMetric(m, in, s)
+				return len(s.values)
+			})
+			return
+		}
+		if target[0] == nil || s.podAt != podAt || s.server != server {
+			podAt, server = s.podAt, s.server
+			target = in.encodeTarget(podAt, server)
+		}
+		for j, value := range s.values {
+			m.timeSeries(&s.family.series[j], &target, value, s.ms)
+		}
+	})
 	return rows
 }
 
@@ -70,10 +123,11 @@ func (m *message) timeSeries(s *series, target *[len(targetLabels)][]byte, value
 }
 
 // appendValues appends the value of each of a family's series at a second.
-// None is negative, and within one pod's life no counter falls.
+// None is negative, and within one process's life no counter falls.
 func (in *instance) appendValues(dst []float64, f *family, second int) []float64 {
 	generation, age := in.pod(second)
-	pod, scrape := in.key.with(3).with(generation).with(f.id), age/scrapeSeconds
+	process, age := in.process(age)
+	pod, scrape := in.key.with(3).with(generation+process<<20).with(f.id), age/scrapeSeconds
 	kin := in.service.key.with(2).with(f.id) // replicas of a service are about equally busy
 	if f.shape == histogram {
 		for i := 0; i < len(f.series); i += histogramSeries {

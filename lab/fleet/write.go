@@ -24,13 +24,30 @@ var Signals = [...]Signal{Metrics, Logs, Traces}
 
 func (s Signal) String() string { return [...]string{"metrics", "logs", "traces"}[s] }
 
-// Path returns the URL path that takes the signal's requests.
+// Path returns the URL path that takes the signal's requests in the standard fleet.
 func (s Signal) Path() string { return [...]string{"/api/v1/write", "/v1/logs", "/v1/traces"}[s] }
 
-// Header returns new headers for one of the signal's compressed requests.
-func (s Signal) Header() http.Header {
+// Header returns new headers for one of the signal's compressed requests in the standard fleet.
+func (s Signal) Header() http.Header { return header(s == Metrics) }
+
+// OTLPMetricsPath takes the metrics of some hosts of a mixed fleet.
+const OTLPMetricsPath = "/v1/metrics"
+
+// Route returns the URL path and new headers for one of a host's compressed requests.
+func (f *Fleet) Route(s Signal, host int) (string, http.Header) {
+	if s == Metrics && !f.isRemoteWrite(s, host) {
+		return OTLPMetricsPath, header(false)
+	}
+	return s.Path(), s.Header()
+}
+
+func (f *Fleet) isRemoteWrite(s Signal, host int) bool {
+	return s == Metrics && f.hosts[host].sender != otlpSender
+}
+
+func header(remoteWrite bool) http.Header {
 	h := http.Header{"Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"gzip"}}
-	if s == Metrics {
+	if remoteWrite {
 		h.Set("Content-Encoding", "snappy")
 		h.Set("X-Prometheus-Remote-Write-Version", "0.1.0")
 	}
@@ -45,7 +62,7 @@ type Write struct {
 }
 
 // Append appends a write's uncompressed protobuf to dst and counts its rows:
-// a remote write 1.0 request for metrics, an OTLP export request otherwise.
+// a remote write 1.0 request or an OTLP export request, as Route says.
 func (f *Fleet) Append(dst []byte, w Write) (body []byte, rows int) {
 	m := &message{dst}
 	for _, in := range f.hosts[w.Host].instances {
@@ -66,7 +83,7 @@ func (f *Fleet) appendInstance(m *message, signal Signal, in *instance, second i
 
 // Request is a write as it is sent.
 type Request struct {
-	Body     []byte // compressed as Signal.Header says
+	Body     []byte // compressed as Route says
 	Rows     int
 	RawBytes int
 }
@@ -88,7 +105,7 @@ func (f *Fleet) Request(w Write) Request {
 	defer compressors.Put(c)
 	var rows int
 	c.raw, rows = f.Append(c.raw[:0], w)
-	if w.Signal == Metrics {
+	if f.isRemoteWrite(w.Signal, w.Host) {
 		c.block = s2.EncodeSnappy(c.block[:cap(c.block)], c.raw)
 		return Request{Body: bytes.Clone(c.block), Rows: rows, RawBytes: len(c.raw)}
 	}

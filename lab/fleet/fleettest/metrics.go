@@ -22,20 +22,49 @@ func (s *Store) addSamples(body []byte) error {
 	}
 	var builder labels.ScratchBuilder
 	for _, ts := range req.Timeseries {
-		set := ts.ToLabels(&builder, nil)
-		key := string(set.Bytes(nil))
-		if s.series[key] == nil {
-			s.series[key] = &series{Metric: set}
-		}
-		point := promql.FPoint{T: ts.Samples[0].Timestamp, F: ts.Samples[0].Value}
-		if slices.Contains(s.series[key].Floats, point) {
-			point.T-- // or the engine would hide the second copy
-		}
-		points := append(s.series[key].Floats, point)
-		slices.SortFunc(points, func(a, b promql.FPoint) int { return cmp.Compare(a.T, b.T) })
-		s.series[key].Floats = points
+		s.addSample(ts.ToLabels(&builder, nil), promql.FPoint{T: ts.Samples[0].Timestamp, F: ts.Samples[0].Value})
 	}
 	return nil
+}
+
+func (s *Store) addSample(set labels.Labels, point promql.FPoint) {
+	key := string(set.Bytes(nil))
+	if s.series[key] == nil {
+		s.series[key] = &series{Metric: set}
+	}
+	if slices.Contains(s.series[key].Floats, point) {
+		point.T-- // or the engine would hide the second copy
+	}
+	s.series[key].Floats = sorted(append(s.series[key].Floats, point))
+}
+
+func sorted(points []promql.FPoint) []promql.FPoint {
+	slices.SortFunc(points, func(a, b promql.FPoint) int { return cmp.Compare(a.T, b.T) })
+	return points
+}
+
+const replicaLabel = "__replica__"
+
+// joinPairs shows each pair as its first server, and fills in with those samples of the second that have none of the first's near them.
+func joinPairs(all []*series) (joined []*series) {
+	const nearMs = 5000
+	slices.SortFunc(all, func(a, b *series) int { return cmp.Compare(a.Metric.Get(replicaLabel), b.Metric.Get(replicaLabel)) })
+	byLabels := map[string]*series{}
+	for _, one := range all {
+		set := labels.NewBuilder(one.Metric).Del(replicaLabel).Labels()
+		first := byLabels[set.String()]
+		if first == nil {
+			first = &series{Metric: set, Floats: slices.Clone(one.Floats)}
+			byLabels[set.String()], joined = first, append(joined, first)
+			continue
+		}
+		for _, p := range one.Floats {
+			if !slices.ContainsFunc(first.Floats, func(o promql.FPoint) bool { return max(o.T-p.T, p.T-o.T) < nearMs }) {
+				first.Floats = sorted(append(first.Floats, p))
+			}
+		}
+	}
+	return joined
 }
 
 // selection is a storage.SeriesSet.
@@ -61,6 +90,9 @@ func (s *Store) selectSeries(_ bool, _ *storage.SelectHints, matchers ...*labels
 		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(one.Metric.Get(m.Name)) }) {
 			found.rest = append(found.rest, one)
 		}
+	}
+	if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == replicaLabel }) {
+		found.rest = joinPairs(found.rest)
 	}
 	return found
 }

@@ -22,12 +22,17 @@ type Store struct {
 
 // Add stores an uncompressed request.
 func (s *Store) Add(signal fleet.Signal, body []byte) error {
-	s.mu.Lock()
+	s.lock()
 	defer s.mu.Unlock()
+	return [...]func([]byte) error{s.addSamples, s.addLines, s.addSpans}[signal](body)
+}
+
+// lock readies the store for a write.
+func (s *Store) lock() {
+	s.mu.Lock()
 	if s.series == nil {
 		s.series, s.traces = map[string]*series{}, map[string][]span{}
 	}
-	return [...]func([]byte) error{s.addSamples, s.addLines, s.addSpans}[signal](body)
 }
 
 type object = map[string]any
