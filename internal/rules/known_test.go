@@ -42,7 +42,7 @@ func TestBugAnAlertWhoseRecordAndStatesAreLostDoesNotPageAgain(t *testing.T) {
 
 // Alertmanager restarts 2 s after it took the alert, and its status does not show that.
 func TestBugAnUnseenRestartSwallowsNoAlert(t *testing.T) {
-	if known.Bug(t, "ALE-20", `"2s" is not greater than`) {
+	if known.Bug(t, "ALE-20", `"40s" is not greater than`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -190,7 +190,7 @@ func (l lingering) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // The first node reads the record at 20 s, and sends the end. Before that arrives, its rival has sent it too, and then the next episode.
 func TestBugAnEndOnItsWayCutsNoLaterPageOfARival(t *testing.T) {
-	if known.Bug(t, "ALE-58", `\[\]string\{"Hot false"\} should not contain "Hot false"`) {
+	if known.Bug(t, "ALE-58", `\[\]string\{"Hot false", "Hot true"\} should not contain "Hot false"`) {
 		return
 	}
 	withRig(t, func(r *rig) {

@@ -17,6 +17,8 @@ const (
 	// Alertmanager takes it to fire without a repeat.
 	resendEvery = time.Minute
 	validFor    = 15 * time.Minute
+	// In its first minute it is repeated more often. Another node's end of the episode before may still be on its way then, and cut it short.
+	resendYoungEvery = 10 * time.Second
 	// A node that has not caught up for this long after an evaluation was due may have been
 	// replaced. One that cannot read the record repeats an alert only as often as it must, lest it revive one that has ended.
 	doubtAfter    = 10 * time.Second
@@ -88,6 +90,15 @@ func (r *receipt) since(a Alert) time.Time {
 		return time.UnixMilli(a.ToldAt)
 	}
 	return r.first
+}
+
+// nextRepeat returns when an Alertmanager should be told again that an alert fires.
+func (r *receipt) nextRepeat(a Alert) time.Time {
+	isShown := a.ResolvedAt == 0 || a.EndInDoubt // or a rival has sent its end
+	if isShown && r.last.Sub(r.since(a)) < resendEvery {
+		return r.last.Add(resendYoungEvery)
+	}
+	return r.last.Add(resendEvery)
 }
 
 func newOutbox(alertmanagers int) outbox {
@@ -278,8 +289,8 @@ func (o *outbox) due(to int, now time.Time) (alerts []Alert, wait time.Duration)
 				continue
 			}
 		case (a.ResolvedAt == 0 || r.hasHad() && !r.lost && o.awaitsRecord(a)) && r != nil && !r.resolved:
+			at = r.nextRepeat(a)
 			a.ResolvedAt = 0
-			at = r.last.Add(resendEvery)
 		case a.ResolvedAt != 0 && (a.ToldAt != 0 || r != nil):
 			hold := a.hold()
 			if !a.EndInDoubt && (r == nil || o.knowEnd(a) == 0 && !r.lost && r.again.IsZero()) { // it was shown in full, though a rival may have begun its hold again
@@ -365,11 +376,15 @@ func held(a Alert, r *receipt, hold time.Duration, now time.Time) (Alert, time.T
 		a.ResolvedAt = 0
 		return a, now
 	} else if r != nil {
-		repeat = r.last.Add(resendEvery)
+		repeat = r.nextRepeat(a)
 	}
-	if repeat.Before(end) && end.Sub(now) > doubtAfter/2 { // the last comes early, so that it crosses no rival's end
+	if repeat.Before(end) && end.Sub(now) > doubtAfter/2 {
 		a.ResolvedAt = 0
-		return a, slices.MinFunc([]time.Time{repeat, end.Add(-resendEvery / 2)}, time.Time.Compare)
+		early := end.Add(-resendEvery / 2) // the last comes early, so that it crosses no rival's end
+		if early.Before(repeat) && (r == nil || early.After(r.last)) {
+			return a, early
+		}
+		return a, repeat
 	}
 	return a, end
 }

@@ -59,6 +59,7 @@ type rig struct {
 	sent     []sent
 	lastWord map[uint64]notification // by labels
 	ends     []sent                  // all of them, repeats too
+	firing   map[sender][]sent       // likewise
 	unseen   []signal.Write
 	// builtIn has the notifications of the built-in alert, which are in none of those. It may fire only for the reasons in allowed.
 	builtIn []sent
@@ -76,9 +77,19 @@ func (s sent) repeats(o notification) bool { return reflect.DeepEqual(s.notifica
 
 func (s sent) firing() bool { return s.EndsAt.After(s.at) }
 
+// sender is a node, and an episode that it sends.
+type sender struct {
+	node string
+	episode
+}
+
+func (s sent) sender() sender {
+	return sender{s.from, episode{s.Labels.Hash(), s.StartsAt.UnixMilli()}}
+}
+
 func withRig(t *testing.T, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{lastWord: map[uint64]notification{}, t: t, bucket: bucket.NewMemory(), stores: map[signal.Kind]*signaltest.Store{
+		r := &rig{lastWord: map[uint64]notification{}, firing: map[sender][]sent{}, t: t, bucket: bucket.NewMemory(), stores: map[signal.Kind]*signaltest.Store{
 			signal.Metrics: signaltest.New(metrics.New(signaltest.Hasher), keys.Cuts{1 << 63}), signal.Logs: signaltest.New(logs.New(), nil),
 		}}
 		r.client = bucket.NewClient(r.bucket, bucket.ClientOptions{})
@@ -157,8 +168,11 @@ func (r *rig) RoundTrip(request *http.Request) (*http.Response, error) {
 			r.builtIn = append(r.builtIn, s)
 			continue
 		}
-		if s.firing() || !r.promisedRepeat(s) {
+		if s.firing() && !r.earlyRepeat(s) || !s.firing() && !r.promisedRepeat(s) {
 			r.sent = append(r.sent, s)
+		}
+		if s.firing() {
+			r.firing[s.sender()] = append(r.firing[s.sender()], s)
 		}
 		if r.lastWord[n.Labels.Hash()] = n; !s.firing() {
 			r.ends = append(r.ends, s)
@@ -189,6 +203,16 @@ func (r *rig) promisedRepeat(s sent) bool {
 		})
 }
 
+// earlyRepeat reports whether an alert that Alertmanager has is sent again, as its node may every 10 s in the first minute.
+func (r *rig) earlyRepeat(s sent) bool {
+	before, last := r.firing[s.sender()], r.lastWord[s.Labels.Hash()]
+	if len(before) == 0 || !last.EndsAt.After(s.at) || !last.StartsAt.Equal(s.StartsAt) {
+		return false
+	}
+	isYoung := s.at.Sub(before[0].at) < time.Minute
+	return isYoung && s.at.Sub(before[len(before)-1].at) >= 10*time.Second && s.Annotations[doubtAnnotation] == last.Annotations[doubtAnnotation]
+}
+
 // endsFrom returns when a node sent ends, repeats too, in seconds after t.
 func (r *rig) endsFrom(node *Ruler, t time.Time) (seconds []int) {
 	synctest.Wait()
@@ -202,7 +226,7 @@ func (r *rig) endsFrom(node *Ruler, t time.Time) (seconds []int) {
 	return seconds
 }
 
-// take returns the notifications since the last call, without the promised repeats of ends.
+// take returns the notifications since the last call, without the promised repeats of ends and of young alerts.
 func (r *rig) take() (all []sent) {
 	synctest.Wait()
 	r.mu.Lock()

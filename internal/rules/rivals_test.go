@@ -36,6 +36,18 @@ func (r *rig) story() (told []string) {
 	return told
 }
 
+// storyOf is story for what one node has told. The others may only have said that alerts fire.
+func (r *rig) storyOf(node *Ruler) (told []string) {
+	for _, s := range r.take() {
+		if s.from == node.Node.String() {
+			told = append(told, fmt.Sprint(s.Labels.Get("alertname"), " ", s.firing()))
+		} else {
+			assert.True(r.t, s.firing())
+		}
+	}
+	return told
+}
+
 // hotOnce is a rule that has no followers, so that only a rival can tell of a sample that came late.
 const hotOnce = "alert: Hot, expr: 'heat > 5 unless none offset -1s'"
 
@@ -255,7 +267,7 @@ func TestANodeAnnouncesThePageThatItsOldEndHasCut(t *testing.T) {
 				until(t0, 28)
 				require.Equal(r.t, []string{"Hot true", "Hot false", "Hot true"}, slices.Compact(r.story()))
 				until(t0, 40)
-				assert.Equal(r.t, []string{"Hot false", "Hot true"}, r.story())
+				assert.Equal(r.t, []string{"Hot false", "Hot true"}, r.storyOf(first))
 				until(t0, ends-1)
 				assert.NotContains(r.t, r.story(), "Hot false")
 				until(t0, ends+60)
@@ -263,4 +275,56 @@ func TestANodeAnnouncesThePageThatItsOldEndHasCut(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The first node sends the end at 20 s, and dies. That arrives at 29 s, just after its successor has announced the next episode.
+func TestAPageThatADeadNodesEndHasCutIsAnnouncedAgain(t *testing.T) {
+	for _, ends := range []int{45, 70} {
+		withRig(t, func(r *rig) {
+			t0 := loadFile(r, ruleFile(groupWith("g", 2, 0, "{"+hotOnce+"}")))
+			r.heat("1", plus(t0, 5), plus(t0, 19))
+			r.heat("1", plus(t0, 25), plus(t0, ends))
+			first, second := r.newRuler(), r.newRuler()
+			first.Alertmanagers[0].client.Transport = lingering{r, plus(t0, 19)}
+			second.Alertmanagers[0].client.Transport = lingering{r, plus(t0, 1000)}
+			kill := r.run(first)
+			until(t0, 21)
+			kill()
+			r.run(second)
+			until(t0, 28)
+			require.Equal(r.t, []string{"Hot true", "Hot false", "Hot true"}, slices.Compact(r.story()))
+			until(t0, ends-1)
+			assert.Equal(r.t, []string{"Hot false", "Hot true"}, slices.Compact(r.story()))
+			until(t0, ends+60)
+			assert.Equal(r.t, []string{"Hot false"}, slices.Compact(r.story()))
+		})
+	}
+}
+
+func TestAnAlertIsRepeatedEveryTenSecondsInItsFirstMinute(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		r.write(t0, 9, "heat")
+		r.start()
+		until(t0, 200)
+		var seconds []int
+		for _, s := range r.firing[r.take()[0].sender()] {
+			seconds = append(seconds, int(s.at.Sub(t0)/time.Second))
+		}
+		assert.Equal(r.t, []int{0, 10, 20, 30, 40, 50, 60, 120, 180}, seconds)
+	})
+}
+
+// Alertmanager restarts 2 s after it took an alert of 50 s, and its status does not show that.
+func TestAnAlertThatAlertmanagerForgotUnseenIsBackWithinTenSeconds(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		r.heatFor(t0, 50)
+		m := &pager{down: plus(t0, 12), up: plus(t0, 15), cutOff: true}
+		r.startFor(m)
+		until(t0, 600)
+		longest, has := m.had()
+		assert.GreaterOrEqual(r.t, longest, 40*time.Second)
+		assert.False(r.t, has)
+	})
 }

@@ -110,9 +110,8 @@ func TestAnAlertThatAlertmanagerRefusesDoesNotHoldUpTheOthers(t *testing.T) {
 		r.write(plus(t0, 20), 0, "heat")
 		r.start()
 		until(t0, 30)
-		got := r.take()
-		require.Len(r.t, got, 2)
-		assert.False(r.t, got[1].firing())
+		// The repeat and the end share a request with the built-in alert, and are sent again alone to find whose alert was rejected.
+		assert.Equal(r.t, []string{"Hot true", "Hot true", "Hot false", "Hot false"}, r.story())
 	})
 }
 

@@ -4,7 +4,7 @@ Status: limit
 
 **What shows it.** When a short alert ends while the status is hidden, its time is [written off](../saying-when-blind.md) (`TestAShortAlertBehindAHiddenStatusIsWrittenOff`). A status that gives a wrong start cannot be told from a right one.
 
-**What is left.** If Alertmanager restarts between two requests, and its status is hidden or does not show that, a short alert pages nobody (`TestBugAnUnseenRestartSwallowsNoAlert`). To hold every end twice was rejected, and to read its list of alerts was not tried.
+**What is left.** If Alertmanager restarts between two requests, and its status is hidden or does not show that, it has a short alert for less than its length (`TestBugAnUnseenRestartSwallowsNoAlert`). A young alert is [repeated every 10 s](ale-58-two-seeds-that-page-again.md), so one of 50 s is now shown for 40 s, where it was for 2 s. To hold every end twice was rejected. A proxy that hides the status hides the list of alerts too.
 
 **Why no fix is possible.** Behind a proxy that passes only posts, every reply is the same with and without the restart. One history needs the alert again, and in the other that is a second page.
 

@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-[Pages come at least once](../saying-when-blind.md), so the second pages stay. A page that is cut short is now announced again, though not in every case.
+[Pages come at least once](../saying-when-blind.md), so the second pages stay. A page that is cut short is now announced again within 10 s.
 
 **Found by** seed 5003259 and siege 12 of `internal/rules/oracle`. A node read the record, its rival replaced that and announced the next episode, and the first node's old end then cut the page. A repeat can revive an alert in the same way.
 
@@ -41,8 +41,27 @@ And before it retracts or announces anything, it reads once more if an evaluatio
 Siege 6000069 then passed 64 runs of 64. Of 400 sieges from seed 77000000, none failed before or after.
 Of 300 crossings from 78000000, 1 failed before and 4 after, all with second pages. Two of the three more also fail before, in 2 runs of 5. In the third, 78000258, a cut page came again after 5 s. So crossings have not become rarer.
 
-**What can still be lost.** The node may die or lose the bucket between its end and its read, or the episode may be over by then. The group's own node repeats the alert only after a minute.
-To have that one repeat a young episode early, if an end with its labels is recent, would cover most of this. It was not tried.
+That left a loss if the node died or lost the bucket between its end and its read, since the group's own node repeated the alert only after a minute.
+
+**Young alerts are now repeated every 10 s,** for their first minute. An old end is sent within 10 s of its read and has 10 s to arrive, so it lands in that minute unless its node is paused.
+The rule does not ask whether an end with the same labels is recent. That would miss a rule that has moved, and an Alertmanager that [restarted unseen](ale-20-a-node-killed-just-after-an-alert-ended.md). Nor does it go by evaluations, since at an interval of a minute the next one may end the alert.
+It costs five more requests to each Alertmanager, and five more gets, for each round of new alerts in a group.
+
+| Sweep | Fails before | Fails after |
+|---|---|---|
+| 150 crossings from seed 81000000 | 1 | 0 |
+| 500 crossings from 82000000 | 2 | 3 |
+| 150 sieges from 82000000 | 0 | 0 |
+
+All of those failures are second pages. The first attempt also hurried an alert whose end a rival had sent, and so revived it twice in seed 10000038.
+
+**What can still be lost.** The cut lasts until the next repeat, and nothing tells the group's node of it. So if the old end's node cannot mend it, a page is lost in these cases, and no built-in alert says so:
+
+- The route looks at the alert only during the cut, which lasts up to 10 s. That takes a short alert, which ends before the route looks again.
+- The group's node cannot read the bucket either. It then repeats alerts only every 5 minutes.
+- The old end's node was paused for over a minute, and dies as it wakes. That cut lasts up to a minute.
+
+**What is left to try.** No further repeat closes these, since a request can be held up for any time. To read Alertmanager's list of alerts would show a cut only while it lasts, and each repeat ends it. So a node would have to read before every repeat, and a cut between that read and the repeat would still pass.
 
 **Why crossings stay.** A node's read of the record may be overtaken before its request arrives, and Alertmanager takes no condition. The node sees the same whether a rival has sent since or is dead. In the second case it must send.
 
@@ -51,4 +70,4 @@ To have that one repeat a young episode early, if an end with its labels is rece
 - In 7000037 new nodes could make no strong read for 200 s, and sent only alerts that still fired. They now also send the ends that the record owes.
 - In 6000133 and 9000404 every node was dead, paused or without the bucket for about 150 s, and the judge allowed only 120 s. It now also allows a page whose predecessor the restart cut, if nodes have had at most a minute to send since.
 
-**Test.** `TestNoOldEndCutsTheNextEpisode`, `TestANodeAnnouncesThePageThatItsOldEndHasCut` and `TestSiegesThatOncePagedAgainDoNot`, and for the rest `TestBugAnEndOnItsWayCutsNoLaterPageOfARival`, which sets the order of the requests, and `TestBugNoNotificationsOfRivalsCross`, which plays those seeds.
+**Test.** `TestNoOldEndCutsTheNextEpisode`, `TestANodeAnnouncesThePageThatItsOldEndHasCut`, `TestAPageThatADeadNodesEndHasCutIsAnnouncedAgain` and `TestSiegesThatOncePagedAgainDoNot`, and for the rest `TestBugAnEndOnItsWayCutsNoLaterPageOfARival`, which sets the order of the requests, and `TestBugNoNotificationsOfRivalsCross`, which plays those seeds.
