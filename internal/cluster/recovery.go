@@ -27,6 +27,8 @@ type recovery struct {
 	began time.Time
 	// served means that this node has seen every shard served, and some by itself. Until then the roster may name replicas that are gone.
 	served atomic.Bool
+	// whole means that it has then seen none loading. Later loads are the leader's splits and moves, which the leader paces.
+	whole atomic.Bool
 }
 
 // One in secondReplicasPart of the shards may be getting another replica at a time, and always leastSecondReplicas.
@@ -39,7 +41,7 @@ func (c *Cluster) PutsOff(kind signal.Kind, span keys.Range) bool {
 }
 
 func (r *recovery) putsOff(roster *catalog.Roster, self commit.NodeID, kind signal.Kind, span keys.Range) bool {
-	if time.Since(r.began) > placement.AbsentFor {
+	if r.whole.Load() || time.Since(r.began) > placement.AbsentFor {
 		return false
 	}
 	var all, ahead int
@@ -60,6 +62,7 @@ func (r *recovery) putsOff(roster *catalog.Roster, self commit.NodeID, kind sign
 	}
 	if serves && !unserved {
 		r.served.Store(true)
+		r.whole.Store(!queued && ahead == 0)
 	}
 	return unserved && !r.served.Load() || queued && ahead >= max(all/secondReplicasPart, leastSecondReplicas)
 }

@@ -55,3 +55,17 @@ func TestANewQueryNodeWaitsUntilAllIsServedAndThenForEachShardsTurn(t *testing.T
 		require.Len(t, free(), 40, "nor does one that never serves, for long")
 	})
 }
+
+func TestANodeThatHasSeenEveryShardWholePutsNothingOff(t *testing.T) {
+	const self, other commit.NodeID = 1, 2
+	roster := new(catalog.Roster)
+	for i := range uint64(40) {
+		roster.Shards[signal.Logs] = append(roster.Shards[signal.Logs], catalog.Replicas{Keys: keys.One(i), Serving: []commit.NodeID{self}})
+	}
+	r := &recovery{began: time.Now()}
+	require.False(t, r.putsOff(roster, self, signal.Logs, keys.One(39)))
+	for i := range roster.Shards[signal.Logs] {
+		roster.Shards[signal.Logs][i].Loading = []commit.NodeID{other}
+	}
+	require.False(t, r.putsOff(roster, self, signal.Logs, keys.One(39)), "it may be a part of a hot shard")
+}
