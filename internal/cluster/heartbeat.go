@@ -277,7 +277,7 @@ func followerOf(in *calls.Heartbeat) (*follower, error) {
 		f.reports = append(f.reports, shard.Report{
 			Kind: signal.Kind(m.Keys.Signal), Keys: keys.Range{Lo: m.Keys.Lo, Hi: m.Keys.Hi}, State: shard.State(m.State),
 			CPU: float64(m.Cpu), ChoreCPU: float64(m.ChoreCpu), Memory: m.MemoryBytes, Load: m.LoadBytes, Quantiles: m.Quantiles,
-			Refused: float64(m.Refused),
+			Refused: float64(m.Refused), Progress: float64(m.Progress),
 		})
 	}
 	return f, lanes.Done()
@@ -287,7 +287,7 @@ func replicaMessage(r shard.Report) *calls.Replica {
 	return &calls.Replica{
 		Keys: &calls.Range{Signal: uint32(r.Kind), Lo: r.Keys.Lo, Hi: r.Keys.Hi}, State: uint32(r.State),
 		Cpu: float32(r.CPU), ChoreCpu: float32(r.ChoreCPU), MemoryBytes: r.Memory, LoadBytes: r.Load, Quantiles: r.Quantiles,
-		Refused: float32(r.Refused),
+		Refused: float32(r.Refused), Progress: float32(r.Progress),
 	}
 }
 

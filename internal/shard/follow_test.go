@@ -271,6 +271,35 @@ func TestAReplicaThatIsBehindReportsTheLoadThatItHasSeen(t *testing.T) {
 	})
 }
 
+func TestTheCommitsThatAReplicaHasStandForThoseThatItIsBehindWith(t *testing.T) {
+	reportWith := func(oneIn int) (report Report) {
+		play(t, func(t *testing.T, g *rig) {
+			g.config.Fetch = func(ctx context.Context, _ commit.ID, want segment.Ranges, _ bool) (segment.Slice, error) {
+				<-ctx.Done()
+				return segment.Slice{}, ctx.Err()
+			}
+			g.start()
+			var ids []commit.ID
+			for range 30 {
+				ids = append(ids, g.write())
+			}
+			for i := 0; i < len(ids); i += oneIn {
+				<-g.Announced(ids[i], source{g.bringing(ids[i]), silence})
+			}
+			g.writer.Checkpoint()
+			g.refresh()
+			g.Learn(g.snapshot())
+			time.Sleep(2 * behindAfter)
+			report = g.Reports()[0]
+		})
+		return report
+	}
+	whole, third := reportWith(1), reportWith(3)
+	require.InEpsilon(t, whole.Load, third.Load, 0.1)
+	require.EqualValues(t, 1, whole.Progress)
+	require.InDelta(t, 2./3, third.Progress, 0.05)
+}
+
 func TestAPlainTailSkipsTheCommitsThatReachTheBlocksFirst(t *testing.T) {
 	play(t, func(t *testing.T, g *rig) {
 		g.start()

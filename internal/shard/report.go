@@ -3,12 +3,14 @@ package shard
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
 	"pail/internal/base/keys"
 	"pail/internal/sched"
 	"pail/internal/signal"
+	"pail/internal/store/commit"
 )
 
 const (
@@ -31,6 +33,8 @@ type Report struct {
 	Kind  signal.Kind
 	Keys  keys.Range
 	State State
+	// Progress is how much of its loading it has done, from 0 to 1. One that has only fallen behind has done most of it.
+	Progress float64
 	// CPU is the cores that the replica's scans and commits have lately used, and ChoreCPU those of its flushes and merges.
 	CPU, ChoreCPU float64
 	// Refused is the share of its scans that it has lately refused, since its node was full.
@@ -58,8 +62,9 @@ func (r Report) Part(part keys.Range) Report {
 
 // Reports describes this node's replicas.
 func (s *Server) Reports() (reports []Report) {
+	known := s.Known().Frontier
 	for _, r := range s.all() {
-		reports = append(reports, r.report())
+		reports = append(reports, r.report(known))
 	}
 	return reports
 }
@@ -82,7 +87,7 @@ type usage struct {
 	quantiles       []uint64
 }
 
-func (r *replica) report() Report {
+func (r *replica) report(known commit.Frontier) Report {
 	r.measureLoad()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -98,14 +103,33 @@ func (r *replica) report() Report {
 		u.sampled = time.Now()
 	}
 	return Report{
-		Kind: r.kind, Keys: r.keys, State: r.State(), CPU: u.cpu, ChoreCPU: u.choreCPU, Memory: int64(u.memory),
+		Kind: r.kind, Keys: r.keys, State: r.State(), Progress: r.progress(known), CPU: u.cpu, ChoreCPU: u.choreCPU, Memory: int64(u.memory),
 		Load: u.load, Quantiles: u.quantiles,
 		Refused: u.refusals / max(u.scans, 1), // so that it fades when scans stop
 	}
 }
 
-// measureLoad measures the newest epochs, once for each. If the tail does not have them all, since it is behind
-// or has just been flushed, what it has can only raise the last measure.
+// progress goes by the share of the known commits that the tail has. A cache to warm counts as much again,
+// and a tail that has once been loaded counts as half at least. r.mu must be held.
+func (r *replica) progress(known commit.Frontier) float64 {
+	if r.State() != Loading {
+		return 1
+	}
+	has := len(r.commits.refs)
+	done := float64(has) / float64(max(has+len(r.commits.missing(known, math.MaxInt)), 1))
+	switch {
+	case !isClosed(r.warmed) && r.hasLoaded():
+		return 1. / 2
+	case !isClosed(r.warmed):
+		return done / 2
+	case r.hasLoaded():
+		return (1 + done) / 2
+	}
+	return done
+}
+
+// measureLoad measures the newest epochs, once for each, or until their commits have come. If the tail does not have them all,
+// since it is behind or has just been flushed, what it has stands for the rest, and can only raise the last measure.
 func (r *replica) measureLoad() {
 	r.mu.Lock()
 	v := r.current()
@@ -117,8 +141,14 @@ func (r *replica) measureLoad() {
 	}
 	whole := from >= v.low && len(r.commits.missing(v.cp.Frontier(epoch-1), 1)) == 0
 	var commits [][]signal.Chunk
+	var all, had int64
 	for id := range v.cp.Frontier(epoch).Since(v.cp.Frontier(max(from, v.low))) {
-		if chunks, _ := r.commits.chunks(id); len(chunks) > 0 {
+		all++
+		chunks, has := r.commits.chunks(id)
+		if has {
+			had++
+		}
+		if len(chunks) > 0 {
 			commits = append(commits, chunks)
 		}
 	}
@@ -128,9 +158,14 @@ func (r *replica) measureLoad() {
 	if load > fewBytes {
 		load = load * loadEpochs / int64(epoch-from) // a new store has fewer
 	}
+	if len(commits) > fewCommits { // or the hotter a shard was, the less of that its replicas would see
+		load = load * all / had
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.usage.epoch = epoch
+	if had == all {
+		r.usage.epoch = epoch
+	}
 	if whole || load > r.usage.load {
 		r.usage.load = load
 		r.usage.quantiles = quantiles

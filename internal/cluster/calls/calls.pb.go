@@ -1527,7 +1527,8 @@ type Replica struct {
 	MemoryBytes   int64                  `protobuf:"varint,5,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	LoadBytes     int64                  `protobuf:"varint,6,opt,name=load_bytes,json=loadBytes,proto3" json:"load_bytes,omitempty"`
 	Quantiles     []uint64               `protobuf:"fixed64,7,rep,packed,name=quantiles,proto3" json:"quantiles,omitempty"`
-	Refused       float32                `protobuf:"fixed32,20,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refused       float32                `protobuf:"fixed32,8,opt,name=refused,proto3" json:"refused,omitempty"`
+	Progress      float32                `protobuf:"fixed32,9,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1614,6 +1615,13 @@ func (x *Replica) GetQuantiles() []uint64 {
 func (x *Replica) GetRefused() float32 {
 	if x != nil {
 		return x.Refused
+	}
+	return 0
+}
+
+func (x *Replica) GetProgress() float32 {
+	if x != nil {
+		return x.Progress
 	}
 	return 0
 }
@@ -2549,7 +2557,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"link_speed\x18\x13 \x01(\x02R\tlinkSpeed\x12\x1a\n" +
 	"\bcapacity\x18( \x01(\x02R\bcapacity\x12\x16\n" +
 	"\x06format\x18\x1e \x01(\x04R\x06format\x12\x16\n" +
-	"\x06silent\x18\x1f \x01(\bR\x06silent\"\xef\x01\n" +
+	"\x06silent\x18\x1f \x01(\bR\x06silent\"\x8b\x02\n" +
 	"\aReplica\x12%\n" +
 	"\x04keys\x18\x01 \x01(\v2\x11.pail.calls.RangeR\x04keys\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\rR\x05state\x12\x10\n" +
@@ -2559,7 +2567,8 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\n" +
 	"load_bytes\x18\x06 \x01(\x03R\tloadBytes\x12\x1c\n" +
 	"\tquantiles\x18\a \x03(\x06R\tquantiles\x12\x18\n" +
-	"\arefused\x18\x14 \x01(\x02R\arefused\"\x9f\x01\n" +
+	"\arefused\x18\b \x01(\x02R\arefused\x12\x1a\n" +
+	"\bprogress\x18\t \x01(\x02R\bprogress\"\x9f\x01\n" +
 	"\x04Lead\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x1e\n" +
 	"\n" +
