@@ -25,6 +25,8 @@ type Costs struct {
 	KiB, CheckpointKiB time.Duration
 	// Add, Flush and Merge are for each row.
 	Add, Flush, Merge time.Duration
+	// Skip, unless it is zero, takes the place of Add for the rows of a chunk that lie outside the tail's keys.
+	Skip time.Duration
 	// ShortScan is for a scan of metrics or traces, and LongScan for one of logs.
 	ShortScan, LongScan time.Duration
 	// Warm is for filling the cache of metrics for all keys. A shard pays for its share of them.

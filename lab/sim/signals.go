@@ -111,7 +111,7 @@ func (s costlySignal) Merge(ctx context.Context, inputs []signal.Block, horizon 
 }
 
 func (s costlySignal) NewTail(r keys.Range, compacted []signal.Block) signal.Tail {
-	tail := &costlyTail{Tail: s.Signal.NewTail(r, compacted), signal: s}
+	tail := &costlyTail{Tail: s.Signal.NewTail(r, compacted), keys: r, signal: s}
 	warmer, ok := tail.Tail.(signal.Warmer)
 	if !ok {
 		return tail
@@ -138,14 +138,30 @@ func (d costlyDigester) MergeBeside(ctx context.Context, settled, inputs []signa
 
 type costlyTail struct {
 	signal.Tail
+	keys   keys.Range
 	signal costlySignal
 	cold   atomic.Bool
 }
 
 func (t *costlyTail) Add(commit signal.Ref, chunks []signal.Chunk) error {
 	host := t.signal.host
-	host.cpu.spend(t.signal.rows(chunks) * host.Costs.Add)
+	cost := t.signal.rows(chunks) * host.Costs.Add
+	for i, c := range chunks {
+		if own := c.Keys.Clip(t.keys); host.Costs.Skip > 0 && own != c.Keys {
+			outside := 1 - float64(own.Hi-own.Lo)/float64(c.Keys.Hi-c.Keys.Lo)
+			cost -= times(t.signal.rows(chunks[i:i+1])*(host.Costs.Add-host.Costs.Skip), outside)
+		}
+	}
+	host.cpu.spend(cost)
 	return t.Tail.Add(commit, chunks)
+}
+
+// Size implements signal.Sizer, as the real tail may.
+func (t *costlyTail) Size(c signal.Chunk) int {
+	if sizer, ok := t.Tail.(signal.Sizer); ok {
+		return sizer.Size(c)
+	}
+	return len(c.Data)
 }
 
 func (t *costlyTail) Scan(ctx context.Context, v signal.View, request []byte) ([]byte, error) {

@@ -69,26 +69,11 @@ func (p *decision) newcomers() []*node {
 	return slices.DeleteFunc(slices.Clone(p.holders), func(n *node) bool { return len(n.owns) > 0 || !n.available() })
 }
 
-// shareUnloaded gives newcomers places that have yet to be loaded, from the owners that serve nothing yet or have
-// twice their share. That adds no work, so it is done in a shortage too. Otherwise the first node
-// to start would keep all, and never catch up.
+// shareUnloaded gives newcomers their share of the places that have yet to be loaded. That adds little work,
+// so it is done in a shortage too. Otherwise the first node to start would keep all, and never catch up.
 func (p *decision) shareUnloaded(newcomers []*node) {
 	if len(newcomers) == 0 {
 		return
-	}
-	gives := map[*node]bool{}
-	for _, n := range p.holders {
-		begun := slices.ContainsFunc(n.owns, func(s *placed) bool { return p.serves(n.id(), s) })
-		share := replicas * len(p.shards) / len(p.holders)
-		gives[n] = !begun || len(n.owns) >= 2*share
-	}
-	bySignal := func(n *node, kind signal.Kind) (owned int) {
-		for _, s := range n.owns {
-			if s.kind == kind {
-				owned++
-			}
-		}
-		return owned
 	}
 	for _, s := range heaviestFirst(p.shards) {
 		for rank, id := range s.Owners {
@@ -97,17 +82,27 @@ func (p *decision) shareUnloaded(newcomers []*node) {
 			to := slices.MinFunc(newcomers, func(a, b *node) int {
 				return cmp.Or(
 					falseFirst(p.sharesZone(a, others), p.sharesZone(b, others)),
-					cmp.Compare(bySignal(a, s.kind), bySignal(b, s.kind)),
+					cmp.Compare(a.owned(s.kind), b.owned(s.kind)),
 					bySiblings(s, a, b),
 				)
 			})
 			apart := !p.sharesZone(to, others) || p.sharesZone(from, others)
-			evens := gives[from] && bySignal(from, s.kind) > bySignal(to, s.kind)+1
-			if evens && apart && !p.serves(id, s) && !slices.Contains(s.Owners, to.id()) {
+			evens := from.owned(s.kind) > to.owned(s.kind)+1
+			if evens && apart && !p.serves(id, s) && !s.nearlyLoaded(id) && !slices.Contains(s.Owners, to.id()) {
 				p.apply(move{shard: s, rank: rank, to: to})
 			}
 		}
 	}
+}
+
+// owned counts a node's places in one signal.
+func (n *node) owned(kind signal.Kind) (places int) {
+	for _, s := range n.owns {
+		if s.kind == kind {
+			places++
+		}
+	}
+	return places
 }
 
 // sharesZone reports whether a node is in the zone of any of some owners.
@@ -134,7 +129,7 @@ func (n *node) strain(kind signal.Kind) float64 { return (n.burden + n.bySignal[
 func (p *decision) receivers(kind signal.Kind) []*node {
 	fair := p.fairBurden()
 	able := slices.DeleteFunc(slices.Clone(p.holders), func(n *node) bool {
-		return n.State != Present || n.loading >= loadsAtOnce || n.weak() && (n.Slow() || n.burden > fair*n.power/clearly)
+		return n.State != Present || n.loading >= loadsAtOnce || n.weak() && (n.Lateness > tolerable || n.burden > fair*n.power/clearly)
 	})
 	slices.SortStableFunc(able, func(a, b *node) int { return cmp.Compare(a.strain(kind), b.strain(kind)) })
 	return able

@@ -44,9 +44,11 @@ func TestANodeThatGetsAThirdOfTheCPUIsGivenAThirdOfTheWork(t *testing.T) {
 		require.NotEqual(t, w.nodes[0].Node, s.Serving[0], "it flushes nothing")
 	}
 	require.Less(t, w.heaviest(), 1.35)
+	require.True(t, w.roster.Members[0].Slow(), "or it would answer its own clients again")
 
 	w.nodes[0].Capacity = 4
 	w.settle(t)
+	require.False(t, w.roster.Members[0].Slow())
 	require.Greater(t, w.cpuOf(w.nodes[0]), usual*2/3)
 	w.requireWhole(t)
 }

@@ -19,6 +19,7 @@ const (
 func (n *node) stalled() bool { return n.Lateness >= Stalled }
 
 // judgeFitness says which nodes are slow. One that was must come down to half of the bar.
+// A weak node is slow too, or it would get its duties back whenever their loss had relieved it.
 //
 // Where cores are short, a kernel wakes an idle process sooner than a busy one. So a node with a duty must also be far
 // later than the others that have one. If it were held only against idle spares, each would be slow as soon as it had taken over.
@@ -51,9 +52,9 @@ func (p *decision) judgeFitness() {
 		}
 		bar := min(max(tolerable, slowerBy*usual), Stalled/2)
 		switch {
-		case !was.Slow() && n.Lateness > bar:
+		case !was.Slow() && (n.Lateness > bar || n.weak()):
 			n.SlowSince = p.Now.Unix()
-		case was.Slow() && n.Lateness <= bar/2 && p.Now.Sub(time.Unix(was.SlowSince, 0)).Abs() > slowFor:
+		case was.Slow() && !n.weak() && n.Lateness <= bar/2 && p.Now.Sub(time.Unix(was.SlowSince, 0)).Abs() > slowFor:
 			n.SlowSince = 0
 		}
 	}

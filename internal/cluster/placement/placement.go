@@ -118,9 +118,9 @@ type node struct {
 	burden   float64
 	bySignal [signal.Kinds]float64 // of its burden
 	loading  int                   // replicas that it has been told to load, and does not serve yet, and parts of one that has been split
-	// colds counts the shards that it loads and nobody serves. For each signal, coldsOf counts them and cold weighs them.
-	colds   int
-	coldsOf [signal.Kinds]int
+	// colds counts what it has left to load of the shards that nobody serves. For each signal, coldsOf counts that and cold weighs it.
+	colds   float64
+	coldsOf [signal.Kinds]float64
 	cold    [signal.Kinds]float64
 	needed  bool // it is leaving, but has the last replica of some shard
 }

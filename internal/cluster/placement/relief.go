@@ -45,7 +45,7 @@ func (p *decision) tooMuch(pending []*placed, owner *node, kind signal.Kind) boo
 func (p *decision) pending(s *placed, owner *node) bool {
 	wider := false
 	for _, r := range s.reports {
-		if r.from == owner && r.Keys == s.Keys && r.State != shard.Loading {
+		if r.from == owner && r.Keys == s.Keys && (r.State != shard.Loading || s.nearlyLoaded(owner.id())) {
 			return false
 		}
 		wider = wider || r.from == owner && r.Keys != s.Keys

@@ -33,7 +33,7 @@ func Split(f Facts) {
 		burden += s.weight(0) + s.weight(1)
 	}
 	shortage := p.shortage()
-	if (shortage || p.Phase == Recovering) && p.manyLoad() {
+	if p.Phase == Recovering && p.manyLoad() {
 		return
 	}
 	cp := f.Checkpoint
@@ -67,8 +67,8 @@ func Split(f Facts) {
 	}
 }
 
-// manyLoad reports whether more than a few shards have a replica that is loading. Such replicas have seen only some of
-// the commits, which makes the other shards seem hot, and the parts of those would have to be loaded over links that are full.
+// manyLoad reports whether more than a few shards have a replica that is loading. After a loss, the parts of a shard would
+// then have to be loaded over links that are full. Otherwise the loads are those of other splits and moves, and a hot shard cannot wait for them.
 func (p *decision) manyLoad() bool {
 	loading := 0
 	for _, s := range p.shards {

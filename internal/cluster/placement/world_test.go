@@ -36,6 +36,10 @@ type world struct {
 	noise float64
 	// slow says which replicas do not finish loading.
 	slow func(commit.NodeID, keys.Range) bool
+	// slowKind, unless it is nil, is a signal of which none does.
+	slowKind *signal.Kind
+	// progress is what such a replica has done: most, if it has served before.
+	progress map[string]float64
 	// refused, which may be nil, returns the share of its scans that a replica refuses.
 	refused func(commit.NodeID, signal.Kind, keys.Range) float64
 	shifts  Shifts
@@ -44,6 +48,7 @@ type world struct {
 func newWorld(nodes, zones int) *world {
 	w := &world{cp: catalog.First(1), roster: new(catalog.Roster), now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(1, 2))}
 	w.slow = func(commit.NodeID, keys.Range) bool { return false }
+	w.progress = map[string]float64{}
 	w.cpu = [signal.Kinds]float64{1e-3, 1e-3, 1e-3}
 	for i := range nodes {
 		w.add(fmt.Sprint(i % zones))
@@ -101,9 +106,13 @@ func (w *world) shards(yield func(signal.Kind, catalog.Replicas) bool) {
 
 func (w *world) report(id commit.NodeID, kind signal.Kind, s catalog.Replicas) shard.Report {
 	r := shard.Report{Kind: kind, Keys: s.Keys}
-	if w.slow(id, s.Keys) {
+	name := fmt.Sprint(id, kind, s.Keys)
+	if w.slow(id, s.Keys) || w.slowKind != nil && *w.slowKind == kind {
+		r.Progress = w.progress[name]
 		return r
 	}
+	r.Progress = 1
+	w.progress[name] = 0.9
 	in := w.within(kind, s.Keys)
 	measure := func(each float64) float64 {
 		return each * w.effort(kind, s.Keys) * (1 + w.noise*(2*w.random.Float64()-1))

@@ -1,0 +1,132 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/keys"
+	"pail/internal/signal"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+)
+
+// mostToLoad returns the most shards of metrics that one node is the first to load.
+func (w *world) mostToLoad() int {
+	loads := map[commit.NodeID]int{}
+	for _, s := range w.roster.Shards[signal.Metrics] {
+		if len(s.Serving) == 0 && len(s.Loading) > 0 {
+			loads[s.Loading[0]]++
+		}
+	}
+	return slices.Max(slices.Collect(maps.Values(loads)))
+}
+
+// Logs and traces load at once, and metrics take longer than the nodes do to come.
+func TestTheFirstOfManyNodesLoadNoMoreThanTheOthers(t *testing.T) {
+	const nodes = 48
+	for name, away := range map[string]time.Duration{"their places are kept": time.Second, "their places are forgotten": AbsentFor + 2*time.Second} {
+		for seed := range uint64(4) {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(nodes, 3)
+				w.heat()
+				w.settle(t)
+				w.nodes = nil
+				w.run(away)
+				w.slowKind = new(signal.Metrics)
+				random := rand.New(rand.NewPCG(seed, 0))
+				for _, i := range random.Perm(nodes) {
+					w.add(fmt.Sprint(i % 3))
+					if len(w.nodes) < 3 || random.IntN(6) == 0 {
+						w.round()
+					}
+				}
+				w.run(2 * time.Second)
+				share := (len(w.cp.Shards[signal.Metrics]) + nodes - 1) / nodes
+				require.LessOrEqual(t, w.mostToLoad(), share+1)
+			})
+		}
+	}
+}
+
+func TestAReplicaThatHasFallenBehindIsNamedBeforeOneThatHasYetToLoad(t *testing.T) {
+	w := newWorld(12, 3)
+	w.settle(t)
+	s := w.roster.Shards[signal.Metrics][5]
+	survivor, lost := s.Owners[0], *w.node(s.Owners[1])
+	w.kill(lost.Node)
+	w.round()
+	heir := w.add(lost.Zone)
+	w.slow = func(id commit.NodeID, _ keys.Range) bool { return id == heir }
+	w.run(3 * time.Second)
+	w.slow = func(id commit.NodeID, _ keys.Range) bool { return id == heir || id == survivor }
+	for range 3 {
+		w.round()
+		require.Equal(t, []commit.NodeID{survivor, heir}, w.roster.Replicas(signal.Metrics, s.Keys).Loading)
+	}
+}
+
+func TestShardsThatAreNearlyLoadedStayWithTheirLoader(t *testing.T) {
+	kept := func(progress float64) (shards int) {
+		w := newWorld(6, 3)
+		w.settle(t)
+		w.nodes = nil
+		w.run(AbsentFor + 2*time.Second)
+		w.slow = func(commit.NodeID, keys.Range) bool { return true }
+		first := w.add("0")
+		w.round()
+		for kind, s := range w.shards {
+			w.progress[fmt.Sprint(first, kind, s.Keys)] = progress
+		}
+		for i := range 5 {
+			w.add(fmt.Sprint((i + 1) % 3))
+		}
+		w.run(3 * time.Second)
+		for _, s := range w.shards {
+			if s.Loading[0] == first {
+				shards++
+			}
+		}
+		return 100 * shards / (w.copies() / replicas)
+	}
+	require.Equal(t, 100, kept(0.9))
+	require.Less(t, kept(0.1), 35)
+}
+
+func TestAHotShardIsSplitThoughManyOthersLoadOrAreBehind(t *testing.T) {
+	w := newWorld(48, 3)
+	w.settle(t)
+	w.slow = func(_ commit.NodeID, r keys.Range) bool { return r.Lo > 3<<62 }
+	w.round()
+	hot := w.heat()
+	w.round()
+	require.Less(t, w.mostOf(hot), 0.25)
+}
+
+func TestAnOwnerWithNothingToLoadRacesALoaderThatWarmsSeveralShards(t *testing.T) {
+	w := newWorld(6, 3)
+	w.settle(t)
+	last := w.nodes[0].Node
+	var its []*catalog.Replicas
+	for i := range w.roster.Shards[signal.Metrics] {
+		if s := &w.roster.Shards[signal.Metrics][i]; s.Rank(last) >= 0 {
+			s.Serving, s.Loading = nil, []commit.NodeID{last}
+			w.progress[fmt.Sprint(last, signal.Metrics, s.Keys)] = 0.5
+			its = append(its, s)
+		}
+	}
+	require.Greater(t, len(its), 2)
+	w.slow = func(id commit.NodeID, _ keys.Range) bool { return id == last }
+	w.round()
+	for _, s := range its {
+		loading := w.roster.Replicas(signal.Metrics, s.Keys).Loading
+		require.ElementsMatch(t, s.Owners, loading)
+		require.Equal(t, last, loading[0])
+	}
+}
