@@ -68,6 +68,8 @@ type Server struct {
 	BeyondLoopback bool
 	// WrapDecoder, unless it is nil, is put around the decoder of each route that is added.
 	WrapDecoder func(Decoder) Decoder
+	// Delegator, unless it is nil, may have other nodes answer reads.
+	Delegator Delegator
 	// Wrote, unless it is nil, is told how each write has ended. The tenant is empty if the write had no valid one.
 	Wrote func(tenant string, w signal.Write, err error)
 

@@ -52,7 +52,9 @@ func (s *Server) timed(route Route, h func(*recorder, *http.Request)) http.Handl
 			defer reply.unsent.Free()
 			h(reply, r)
 		}()
-		m.observe(reply.status, time.Since(start))
+		if !isDelegated(r) { // the node that the client has called counts it
+			m.observe(reply.status, time.Since(start))
+		}
 		*reply = recorder{}
 		recorders.Put(reply)
 	}

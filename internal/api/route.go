@@ -56,6 +56,9 @@ func (s *Server) HandleWith(pattern string, need Need, refuse func(http.Response
 			return
 		}
 		r.Body = f
+		if need == Read && s.delegate(w, r, f) {
+			return
+		}
 		bug := round.Try(func() error {
 			h(w, r)
 			return nil
@@ -63,7 +66,7 @@ func (s *Server) HandleWith(pattern string, need Need, refuse func(http.Response
 		switch {
 		case bug == nil && !w.cutOff:
 		case w.begun, w.cutOff:
-			panic(http.ErrAbortHandler) // net/http's way to cut a reply off, so that a part is not taken for the whole
+			abort(w)
 		default:
 			refuse(w, bug)
 		}

@@ -9,7 +9,7 @@ import (
 
 // kinds are the calls that may go to more than one node.
 type kinds struct {
-	scan, forward, proof, recent *health.Kind
+	scan, forward, read, proof, recent *health.Kind
 }
 
 // newKinds hedges a scan as soon as it is late, unless the other replica has a queue.
@@ -18,6 +18,7 @@ func newKinds(d *health.Detector, b *balancer) kinds {
 	return kinds{
 		scan:    d.Kind("scan", 2*signAfter).NotIntoQueues(b.queued),
 		forward: d.Kind("forward", ingest.ReceiptAfter+health.SuspectAfter),
+		read:    d.Kind("read", 2*health.SuspectAfter),
 		proof:   d.Kind("proof", heartbeatEvery/2),
 		recent:  d.Kind("recent", health.SuspectAfter/2),
 	}

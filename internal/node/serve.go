@@ -131,6 +131,7 @@ func (n *Node) API() *api.Server {
 	s.WrapDecoder = n.cfg.WrapDecoder
 	s.Guard = n.guard
 	s.Wrote = n.wrote
+	s.Delegator = n.cluster
 	s.Local = n.cfg.Local
 	s.BeyondLoopback = n.cfg.BeyondLoopback
 	otlp.Register(s, [signal.Kinds]func(signal.Source, []byte) (signal.Write, error){
@@ -143,7 +144,16 @@ func (n *Node) API() *api.Server {
 	ruler.Register(s, n.ruler)
 	deleter := &deletion.Deleter{Catalog: n.catalog, Client: n.client, Signals: Signals(n.hasher), Hasher: n.hasher, Sched: n.sched, Random: n.cfg.Random, Read: n.Read, Buffered: n.oldestBuffered}
 	admin.Register(s, deleter.Start(n.life))
+	n.api.Store(s)
 	return s
+}
+
+// answerDelegated answers a read for a slow node, once this one is ready.
+func (n *Node) answerDelegated(ctx context.Context, request []byte) []byte {
+	if s := n.api.Load(); s != nil && n.Ready() {
+		return s.AnswerDelegated(ctx, request)
+	}
+	return nil
 }
 
 // Routes returns the node's protocols and its operator's endpoints. The node is

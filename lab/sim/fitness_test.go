@@ -267,3 +267,22 @@ func TestQueryNodesPassWritesToAnotherZoneWhenTheirIngesterCannotPut(t *testing.
 		s.sees(door, 1, check.Default, s.write(door, 0)...)
 	})
 }
+
+func TestASlowNodeHasAnotherAnswerItsClientsUnlessNoneCan(t *testing.T) {
+	play(t, func(s *stage) {
+		z := s.zones(1, 1, 4)[0]
+		slow := z.queriers[3]
+		slow.SlowDown(sluggish)
+		time.Sleep(20 * time.Second)
+		from := func(call string) func(Hop) bool {
+			return func(hop Hop) bool { return callsOf(call)(hop) && hop.Caller == slow.Name }
+		}
+		scans := s.count(from(scanCall))
+		s.sees(slow, 1, check.Default, s.write(z.ingesters[0], 0)...)
+		require.Zero(s.t, scans.Load())
+
+		s.Obstruct(Refuse, from(readCall))
+		s.sees(slow, 2, check.Default, s.write(z.ingesters[0], 1)...)
+		require.Positive(s.t, scans.Load())
+	})
+}
