@@ -3,6 +3,7 @@ package direct
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -18,6 +19,8 @@ func TestAFallBehindNaNIsNoResetAsInTheEngine(t *testing.T) {
 	require.Positive(t, requireTheEnginesBits(t, "rate", new(series.Columns), newWindows(testGrid, testWidth), []series.Float{{T: 1, F: 5}, {T: 2, F: math.NaN()}, {T: 3, F: 1}}))
 }
 
+var functionsWithFormulas = []string{"rate", "increase", "count_over_time", "sum_over_time", "avg_over_time", "max_over_time", "min_over_time", "last_over_time", "irate", "resets"}
+
 const testWidth = 90_500
 
 var testGrid = Grid{Start: 30_000, Step: 15_000, Steps: 30}
@@ -27,7 +30,7 @@ func requireTheEnginesBits(t require.TestingT, function string, c *series.Column
 	expr, err := parser.NewParser(parser.Options{}).ParseExpr(fmt.Sprintf("%s(m[%dms])", function, w.width))
 	require.NoError(t, err)
 	c.Set(floats)
-	require.NoError(t, w.find(c, len(floats), new(account)))
+	require.NoError(t, w.find(c, len(floats), &account{charge: func(int64) error { return nil }}))
 	formula, _ := formulaOf(function, time.Duration(w.width)*time.Millisecond)
 	results := make([]float64, len(w.firsts))
 	formula(c, w, 0, results[:len(results)/2])
@@ -50,7 +53,7 @@ func requireTheEnginesBits(t require.TestingT, function string, c *series.Column
 }
 
 func TestFormulasGiveTheEnginesBits(t *testing.T) {
-	for _, function := range []string{"rate", "increase", "count_over_time", "sum_over_time", "avg_over_time", "max_over_time", "min_over_time", "last_over_time", "irate", "resets"} {
+	for _, function := range functionsWithFormulas {
 		taken := 0
 		rapid.Check(t, func(t *rapid.T) {
 			f := series.Float{T: 1, F: rapid.SampledFrom([]float64{0, 0, 0.3, 1e3, 1e17, -2}).Draw(t, "first")}
@@ -71,5 +74,42 @@ func TestFormulasGiveTheEnginesBits(t *testing.T) {
 			}
 		})
 		require.Greater(t, taken, 50, function)
+	}
+}
+
+// drawLongSeries draws times that may be exact, jitter or have gaps, and values of one kind with a few strays.
+func drawLongSeries(random *rand.Rand) (floats []series.Float) {
+	oneOf := func(all ...int64) int64 { return all[random.IntN(len(all))] }
+	interval, jitter, gaps := oneOf(1, 999, 5000, 15_000, 15_000, 15_000, 60_000), oneOf(1, 1, 3, 20, 4000), oneOf(0, 0, 1, 10)
+	kind, strays := random.IntN(5), oneOf(0, 0, 0, 2)
+	at, level := oneOf(0, 1, 14_990, random.Int64N(400_000))-200_000, float64(oneOf(0, 0, 1000, 1<<39, 1<<52, -1<<39))
+	for range 1 + random.IntN(300) {
+		if at += interval; random.Int64N(100) < gaps {
+			at += interval * random.Int64N(30)
+		}
+		whole := float64(random.IntN(4))
+		level += []float64{whole, whole - 1.5, random.Float64(), whole - 2, 0}[kind]
+		f := series.Float{T: at + random.Int64N(min(jitter, interval)), F: level}
+		if random.Int64N(100) < strays {
+			f.F = []float64{math.NaN(), math.Inf(1), math.Inf(-1), 0, math.Copysign(0, -1), 0.1, 1e308}[random.IntN(7)]
+		}
+		floats = append(floats, f)
+	}
+	return floats
+}
+
+func TestFormulasGiveTheEnginesBitsInLongGraphs(t *testing.T) {
+	random := rand.New(rand.NewPCG(6, 0))
+	oneOf := func(all ...int64) int64 { return all[random.IntN(len(all))] }
+	for _, function := range functionsWithFormulas {
+		taken := 0
+		for range 150 {
+			grid := Grid{Step: oneOf(7, 5000, 15_000, 15_000, 15_000, 20_000, 60_000, 600_000), Steps: 1 + random.IntN(250)}
+			c, w := new(series.Columns), newWindows(grid, oneOf(1, 15_000, 60_000, 60_000, 90_500, 300_000, 1<<34))
+			for range 3 {
+				taken += requireTheEnginesBits(t, function, c, w, drawLongSeries(random))
+			}
+		}
+		require.Greater(t, taken, 1000, function)
 	}
 }
