@@ -18,6 +18,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/metrics/query"
 	"pail/internal/metrics/series"
+	"pail/internal/metrics/tail"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
 )
@@ -305,4 +306,32 @@ func TestAKeptGraphWarnsOfTheLastSamplesOfASeriesThatLeavesIt(t *testing.T) {
 		warned = warned || len(result.Warnings) > 0
 	}
 	require.True(t, warned)
+}
+
+func TestARefreshAfterLateRowsReadsNoFurtherBackThanASheetGoes(t *testing.T) {
+	now := int64(epoch)
+	sig, sink := newAt(&now), new(signaltest.Sink)
+	var rows naive
+	for at := now - 61*minute; at <= now; at += 15 * second {
+		rows = append(rows, scrape(at, 1, 4)...)
+	}
+	require.NoError(t, sig.Flush(t.Context(), keys.All, writeOf(t, tenant, nil, rows...).Chunks, sink))
+	cold := sig.NewTail(keys.All, sink.Blocks)
+	reach := func() (back int64) {
+		watched := viewed{cold, func(v *signal.View) {
+			v.Blocks = func(minTime, _ int64) []signal.Block { back = now - minTime; return sink.Blocks }
+		}}
+		c := query.Client{Scanner: onePiece{tail: watched}, Hasher: hasher, Tenant: tenant}
+		requireSameAnswer(t, rows, c, query.Query{Text: "sum(rate(m[1m]))", Start: now - 60*minute, End: now, Step: 15 * second})
+		return back
+	}
+	reach()
+	require.Greater(t, reach(), int64(60*minute))
+	for commit, lateness := range []int64{0, 75 * second, 135 * second} {
+		now += 15 * second
+		added := slices.Concat(scrape(now, 1, 4), scrape(now-lateness, 4+commit, 5+commit))
+		require.NoError(t, cold.Add(signal.Ref(commit), writeOf(t, tenant, nil, added...).Chunks))
+		rows = append(rows, added...)
+		require.LessOrEqual(t, reach(), tail.RecentSpan-15*second)
+	}
 }

@@ -43,8 +43,6 @@ type Kept struct {
 const (
 	// minKeptSteps is the fewest that are worth keeping.
 	minKeptSteps = 8
-	// The steps of this long are computed again besides, since it takes some minutes of samples to show that two senders share a series.
-	overlap = int64(5 * time.Minute / time.Millisecond)
 
 	// A scan of new steps begins signSpacings of the slowest series before the first new sample, within these bounds.
 	// The lower one holds three turns of two senders that each write once a minute.
@@ -98,8 +96,9 @@ func (a *aggregation) fromKept(ctx context.Context, memory *account) (groups tab
 	a.input.selector.Wary = wanted
 	err = errNotSame
 	if kept != nil && kept.grid.Start <= a.steps.Start && kept.grid.Start-kept.grid.Before <= a.steps.Start-a.steps.Before && sameBefore > a.steps.Start {
-		changed := min(min(sameBefore, kept.grid.at(kept.grid.Steps)+ahead)-ahead, a.steps.at(a.steps.Steps))
-		if reused := a.steps.from(changed-overlap) - 1; reused > a.steps.Steps/4 {
+		// The last step is always computed, since its scan finds the warnings.
+		changed := min(min(sameBefore, kept.grid.at(kept.grid.Steps)+ahead)-ahead, a.steps.at(a.steps.Steps-1))
+		if reused := a.steps.from(changed); reused > a.steps.Steps/4 {
 			groups, err = a.extend(ctx, kept, reused, sameBefore, memory)
 		}
 	}
