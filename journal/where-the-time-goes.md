@@ -36,3 +36,22 @@ The questions, for a run of four minutes at scale 1:
 
 1. Why does a cold start take 40 s in three zones, and a lost third give writes up, when one zone shows neither?
 2. Does [keeping overload where it is](overload-stays.md) end the collapse by itself, before reads are made cheaper?
+
+The run took 70 core-hours, with e936dfdd, on 114 machines. The generators lagged by 8 ms at p99.
+
+| Seconds | What happened | Write then read, p99, ms | Rules, p99, ms |
+|---|---|---|---|
+| 0 to 60 | A cold start | 18,043, with 47 reads given up | 12,726 |
+| 60 to 180 | Nothing | 513 | 58 |
+| 180 to 230 | A third of the machines were lost | 4,788 and 2,311 in the first two 10 s, and then under 1,000 | 3,229 |
+| 230 to 310 | They came back | 490, and 775 in the worst 10 s | 80 |
+
+All 737,923 answers were right, no write was given up, and the 24 audits ended in 44 s. The nodes took 92 cores.
+
+**It did not collapse,** though the rules' windows had filled by the end. But these were other machines than those of the run that did, and their hosts stole less, so this does not prove the mend. A lost third gave no write up either.
+
+**The cold start is the reads', and not the writes'.** The largest service was split within seconds, and each part got a third owner on an idle node. Those waited for a flush, which the two full owners put off for 45 s, as young nodes did then.
+The two refused 555,000 scans meanwhile.
+
+**The steady p99 was about 430 ms in most 10 s, and 850 in a few.** In those, one flusher was on a host that stole 15% of its time. It took 40 ms to build a segment, where others took 7, and every write of its zone paid.
+With the learned aim, 90% of the writes were held for under 45 ms, from 82.
