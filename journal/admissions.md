@@ -1,6 +1,6 @@
 # What the project admits
 
-The manual and the journal admit many limits in passing. This page lists those that were found by reading both against [the promises](../docs/promise-list.md), and says what became of each.
+The manual and the journal admit many limits in passing. This page lists those that were found by reading both against [the promises](../spec/promise-list.md), and says what became of each.
 Where two pages disagree, the stronger promise stands. A second reader checked each row that was said to break no promise, and disputed 20, which are now open.
 
 The ids with W come from the manual. The others come from the journal, and are here only if they have no page of their own, or are what is left of a bug that is otherwise fixed.

@@ -26,7 +26,7 @@ These are all the runs that were made while the [known bugs](bugs/README.md) of 
 Each had the newest commit of its moment. Up to three shared three to five cores, on a machine that was busy with other tests.
 **Once MET-4 was fixed, no strict write was lost, counted twice or half seen, and no token, bounded or strong read was stale. On saturated cores service and alerts were minutes late, and a live tail gave up after a long fault, which has since been fixed.**
 
-The command is `BIN=$PWD/bin lab/witness/run SEED SECONDS FLAGS`. The last column names [the promises](../docs/promise-list.md), each with the number of checks that failed.
+The command is `BIN=$PWD/bin lab/witness/run SEED SECONDS FLAGS`. The last column names [the promises](../spec/promise-list.md), each with the number of checks that failed.
 
 | Commit | Seed | Seconds | Flags | Faults | Writes acknowledged | Reads checked | Alerts that had to fire | Broken |
 |---|---|---|---|---|---|---|---|---|

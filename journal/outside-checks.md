@@ -1,7 +1,7 @@
 # Outside checks
 
 The tests of a change are written by whoever made it, and share its blind spots. So the changes since b2bf69e were also checked by someone who wrote none of them:
-with [the witness](../lab/witness/README.md), against [the list of promises](../docs/promise-list.md), and by a review of the fault tests that were replaced.
+with [the witness](../lab/witness/README.md), against [the list of promises](../spec/promise-list.md), and by a review of the fault tests that were replaced.
 
 ## Runs of the witness
 

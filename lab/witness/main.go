@@ -1,5 +1,5 @@
 // Command witness starts real Pail nodes, abuses them under load, records what its clients sent and
-// got, and checks the record against docs/promise-list.md. It uses only the public API and commands.
+// got, and checks the record against spec/promise-list.md. It uses only the public API and commands.
 //
 // Writes come in books of 40. Every write spans six services or traces, and every read is of one book,
 // so each answer says exactly which writes it saw. A PromQL read carries that set in the same query as
