@@ -23,7 +23,7 @@ const ProbesFolder = "probes/"
 
 const (
 	// probeLife is the age, by the bucket's clock, at which a probe's object is a leftover.
-	probeLife = 10 * time.Minute
+	probeLife = bucket.ProbeRecordLife
 	// partLife is the same for a part of an upload, which must outlast the longest merge.
 	partLife = 6 * time.Hour
 	// landsWithin is how long after its sender gave up a request may land.

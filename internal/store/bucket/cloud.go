@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -38,7 +39,8 @@ var errIncomplete = errors.New("the store's reply is incomplete")
 // cloudBucket is a Bucket under a prefix in Google Cloud Storage or Azure Blob Storage. See journal/clouds.md.
 type cloudBucket struct {
 	service  service
-	prefix   string // empty, or ends in a slash
+	address  *url.URL // of the prefix, at its endpoint
+	prefix   string   // empty, or ends in a slash
 	renewals renewals
 }
 

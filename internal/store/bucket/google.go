@@ -46,7 +46,7 @@ func openGoogle(ctx context.Context, u *url.URL) (*cloudBucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &cloudBucket{prefix: prefixOf(u)}
+	b := &cloudBucket{address: endpoint.JoinPath(u.Host, prefixOf(u)), prefix: prefixOf(u)}
 	var transport http.RoundTripper = newPools()
 	if endpoint.Scheme == "https" { // a token must never travel in the clear
 		if transport, err = newGoogleSigner(transport, defaultTokens(ctx), &b.renewals); err != nil {

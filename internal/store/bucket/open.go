@@ -59,10 +59,4 @@ func parseEndpoint(endpoint string) (*url.URL, error) {
 }
 
 // isRemote reports whether b is a server's.
-func isRemote(b Bucket) bool {
-	switch b.(type) {
-	case *s3Bucket, *cloudBucket:
-		return true
-	}
-	return false
-}
+func isRemote(b Bucket) bool { return addressOf(b) != nil }

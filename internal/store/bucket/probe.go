@@ -91,22 +91,11 @@ type probe struct {
 
 func (p probe) run(ctx context.Context) error {
 	defer p.client.discard(ctx, p.key)
-	if _, err := p.client.getOnce(ctx, p.key, GetOptions{}); err != nil && !errors.Is(err, ErrNotFound) {
-		return err
-	}
-	create := Condition{IfAbsent: true}
-	first, err := p.contest(ctx, create)
+	first, last, err := p.writeTwice(ctx, rivals)
 	if err != nil {
 		return err
 	}
-	if err := p.checkUncached(ctx, create); err != nil {
-		return err
-	}
-	replace := Condition{IfMatch: first}
-	last, err := p.contest(ctx, replace)
-	if err != nil {
-		return err
-	}
+	create, replace := Condition{IfAbsent: true}, Condition{IfMatch: first}
 	checks := []func() error{ // a store that fails the first may fail the others for that reason
 		func() error { return p.checkLateWrites(ctx, create, replace) },
 		func() error { return p.checkRead(ctx, first, last) },
@@ -127,6 +116,22 @@ func (p probe) run(ctx context.Context) error {
 		})
 	}
 	return cmp.Or(all.Wait(), cmp.Or(failures...))
+}
+
+// writeTwice creates the key and replaces it, each time in a race of so many writes. It returns the two ETags.
+func (p probe) writeTwice(ctx context.Context, racing int) (first, last string, err error) {
+	if _, err := p.client.getOnce(ctx, p.key, GetOptions{}); err != nil && !errors.Is(err, ErrNotFound) {
+		return "", "", err
+	}
+	create := Condition{IfAbsent: true}
+	if first, err = p.contest(ctx, create, racing); err != nil {
+		return "", "", err
+	}
+	if err := p.checkUncached(ctx, create); err != nil {
+		return "", "", err
+	}
+	last, err = p.contest(ctx, Condition{IfMatch: first}, racing)
+	return first, last, err
 }
 
 // checkAbsent tries to replace a key that was never written.
@@ -212,8 +217,8 @@ func (c Condition) header() string {
 }
 
 // contest races writes under one condition until one has won, and returns its ETag.
-func (p probe) contest(ctx context.Context, cond Condition) (string, error) {
-	conds := slices.Repeat([]Condition{cond}, rivals)
+func (p probe) contest(ctx context.Context, cond Condition, racing int) (string, error) {
+	conds := slices.Repeat([]Condition{cond}, racing)
 	for round := range maxRounds {
 		p.waits = round > 0
 		winners, err := p.putAll(ctx, fmt.Sprint(cond.header(), round), conds...)
