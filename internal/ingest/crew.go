@@ -78,7 +78,9 @@ func (a aims) learn(c Crew, interval time.Duration, node commit.NodeID, sent tim
 		return
 	}
 	if len(a) > c.Size {
-		maps.DeleteFunc(a, func(member commit.NodeID, _ time.Duration) bool { return c.rank(member) < 0 || c.rank(member) >= c.Size })
+		maps.DeleteFunc(a, func(member commit.NodeID, _ time.Duration) bool {
+			return c.rank(member) < 0 || c.rank(member) >= c.Size
+		})
 	}
 	flushed := sent.Add(a[node] + held)
 	nearest := c.nextFlush(rank, interval, flushed.Add(-time.Duration(c.period(interval)/2)))

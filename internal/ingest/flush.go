@@ -23,6 +23,8 @@ const (
 	maxFlights = 4
 	// lookAgain is how often writes that no flusher would take are offered again.
 	lookAgain = health.SuspectAfter / 3
+	// turnGap is about how long a sender that is told of room takes to use it.
+	turnGap = 2 * time.Millisecond
 )
 
 // errDeclined ends a write that another ingester should now send elsewhere.
@@ -37,6 +39,8 @@ type flusher struct {
 	linkFree    time.Time // when their bytes should have gone up
 	progressed  time.Time // when a flight last ended, or the first began
 	eased       round.Broadcast
+	// turn is held by the first sender that waits for room. It has the time at which the last one left.
+	turn chan time.Time
 }
 
 // Take is Write for the writes of another ingester. It calls received if it takes longer than receiptAfter.
@@ -78,8 +82,21 @@ func (w *Writer) heldFor(wr *write) time.Duration {
 }
 
 // AwaitRoom returns once this node would take another's writes, or has been unable to and is now merely busy.
+//
+// Those who wait are let go one at a time, the first first. Together they would send far more than there is room for, and
+// to receive and decline that takes the CPU and the link with which this node makes room. See journal/surges.md.
 func (w *Writer) AwaitRoom(ctx context.Context) error {
-	for wasUnable := false; ; {
+	w.mu.Lock()
+	wasUnable := w.judge().Unable > 0
+	w.mu.Unlock()
+	select {
+	case lastLeft := <-w.turn:
+		defer func() { w.turn <- time.Now() }()
+		round.Sleep(ctx, time.Until(lastLeft.Add(turnGap)))
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	for {
 		w.mu.Lock()
 		eased := w.eased.Next()
 		outcome := w.judge()

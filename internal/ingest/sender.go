@@ -176,10 +176,12 @@ func (w *Writer) keep() Outcome {
 	}
 }
 
-// handTo has another ingester commit one batch of the unsent writes. w.mu must be held.
+// handTo has another ingester commit one batch of the unsent writes. A full batch shows a backlog,
+// which the other senders probably have too. So the next waits for that flusher's word. w.mu must be held.
 func (w *Writer) handTo(to commit.Writer) {
 	var b batch
-	b.fill(&w.unsent, w.fullBatch()/2, newTo(to.Node))
+	limit := w.fullBatch() / 2
+	b.fill(&w.unsent, limit, newTo(to.Node))
 	if b.empty() {
 		return
 	}
@@ -192,6 +194,9 @@ func (w *Writer) handTo(to commit.Writer) {
 			w.sender.lost = 0
 		})
 	})
+	if !b.large && b.size > limit {
+		w.shun(to, shun{}, w.untilRoom)
+	}
 }
 
 // shun passes an ingester over until wait returns, which it does when its context ends. One that is unable to commit says

@@ -162,6 +162,8 @@ func (wr *write) held() int64 { return 2*wr.size + writeOverhead }
 func NewWriter(life context.Context, cfg Config) *Writer {
 	w := &Writer{Config: cfg, life: life}
 	w.aside, w.setUploadsAside = context.WithCancel(context.Background())
+	w.turn = make(chan time.Time, 1)
+	w.turn <- time.Time{}
 	w.byTenant = map[string]int64{}
 	w.memory = sched.From(life).Account("writes")
 	w.clock.hurries = newHurryBudget()

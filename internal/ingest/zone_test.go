@@ -37,6 +37,9 @@ type testZone struct {
 	calls   atomic.Int64
 	transit time.Duration // how long every third hand-over takes to arrive
 	hosts   int           // that the members are on, or zero if each has its own
+	// coreSpeed, unless it is zero, is how many bytes of hand-overs a member's one core takes in a second. Its other calls wait behind them.
+	coreSpeed   float64
+	handedBytes atomic.Int64
 
 	anotherIsSilent atomic.Bool
 }
@@ -50,6 +53,21 @@ type member struct {
 	// contrary has it rank the zone the other way round.
 	contrary atomic.Bool
 	unlisted atomic.Bool
+	// busyUntil is when its core will be free. Its Writer's lock guards it.
+	busyUntil time.Time
+}
+
+// work returns once the member's core has dealt with a message, after those before it.
+func (m *member) work(bytes int) {
+	const overhead = 8000
+	if m.zone.coreSpeed == 0 {
+		return
+	}
+	m.mu.Lock()
+	m.busyUntil = later(m.busyUntil, time.Now()).Add(time.Duration(float64(bytes+overhead) / m.zone.coreSpeed * float64(time.Second)))
+	wait := time.Until(m.busyUntil)
+	m.mu.Unlock()
+	time.Sleep(wait)
 }
 
 func (z *testZone) add(life context.Context, client *bucket.Client, interval time.Duration, buffer int64) *member {
@@ -57,7 +75,7 @@ func (z *testZone) add(life context.Context, client *bucket.Client, interval tim
 	self := commit.Writer{Node: commit.NodeID(len(z.members) + 1)}
 	detector := health.NewDetector(self.Node, func(ctx context.Context, to commit.Writer) error {
 		time.Sleep(time.Duration(z.lag.Load()))
-		return link{m}.send(ctx, to, func(*Writer) error { return nil })
+		return link{m}.send(ctx, to, 0, func(*Writer) error { return nil })
 	}, nil)
 	go detector.Run(life)
 	m.Writer = NewWriter(life, Config{
@@ -96,13 +114,13 @@ func (l link) Listed() bool { return !l.from.unlisted.Load() }
 
 func (l link) AnotherIsSilent() bool { return l.from.zone.anotherIsSilent.Load() }
 
-func (l link) call(ctx context.Context, to commit.Writer, work func(*Writer) error) error {
+func (l link) call(ctx context.Context, to commit.Writer, bytes int, work func(*Writer) error) error {
 	l.from.zone.calls.Add(1)
-	return l.from.Health.Call(ctx, to, func(ctx context.Context) error { return l.send(ctx, to, work) })
+	return l.from.Health.Call(ctx, to, func(ctx context.Context) error { return l.send(ctx, to, bytes, work) })
 }
 
 // send runs work on a member, unless either end is paused before or after.
-func (l link) send(ctx context.Context, to commit.Writer, work func(*Writer) error) error {
+func (l link) send(ctx context.Context, to commit.Writer, bytes int, work func(*Writer) error) error {
 	m := l.from.zone.members[to.Node-1]
 	if m == l.from {
 		return work(m.Writer)
@@ -117,15 +135,17 @@ func (l link) send(ctx context.Context, to commit.Writer, work func(*Writer) err
 	if err := hop(); err != nil {
 		return err
 	}
+	m.work(bytes)
 	return errors.Join(work(m.Writer), hop())
 }
 
 func (l link) AwaitRoom(ctx context.Context, to commit.Writer) error {
-	return l.call(ctx, to, func(w *Writer) error { return w.AwaitRoom(ctx) })
+	return l.call(ctx, to, 0, func(w *Writer) error { return w.AwaitRoom(ctx) })
 }
 
 func (l link) Hand(ctx context.Context, to commit.Writer, rows segment.Slice, receiptAfter time.Duration, received Receipt) (outcome Outcome, err error) {
-	err = l.call(ctx, to, func(w *Writer) error {
+	l.from.zone.handedBytes.Add(int64(rows.EncodedSize()))
+	err = l.call(ctx, to, int(rows.EncodedSize()), func(w *Writer) error {
 		if l.from.handed.Add(1)%3 == 0 {
 			time.Sleep(l.from.zone.transit)
 		}
