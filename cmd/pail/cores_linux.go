@@ -30,11 +30,15 @@ func fitCoresTo(ctx context.Context, cpuTime func() time.Duration) {
 		return
 	}
 	var busy float64 // the recent peak, which fades
-	for cores, before, then := most, cpuTime(), time.Now(); round.Sleep(ctx, fitEvery); {
+	for cores, before, then := most, cpuTime(), time.Now(); ; {
+		late, live := round.Nap(ctx, fitEvery)
+		if !live {
+			return
+		}
 		used := cpuTime()
 		elapsed := time.Since(then)
 		// A process that is kept from running uses little however much it needs, so its lateness counts as use.
-		busy = max(busy*0.98, float64(used-before+elapsed-fitEvery)/float64(elapsed))
+		busy = max(busy*math.Pow(0.98, float64(elapsed)/float64(fitEvery)), float64(used-before+late)/float64(elapsed))
 		before, then = used, time.Now()
 		// A change stops the world, so it goes up at once, but down only by half.
 		if want := min(max(int(math.Ceil(headroom*busy)), fewestCores), most); want > cores || 2*want <= cores {

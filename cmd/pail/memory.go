@@ -60,7 +60,7 @@ func paceCollector(ctx context.Context, limit int64) {
 	debug.SetMemoryLimit(limit/10*9 - programBytes)
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var before, lately uint64
-	for was := 0; round.Sleep(ctx, paceEvery); {
+	for was := 0; round.Rest(ctx, paceEvery); {
 		metrics.Read(heap)
 		live := heap[0].Value.Uint64()
 		allocated := heap[1].Value.Uint64()
@@ -81,7 +81,7 @@ func paceCollector(ctx context.Context, limit int64) {
 // ever for each stack and size that it has seen, and a client chooses both. It returns then, or when ctx ends.
 func boundHeapProfile(ctx context.Context, limit int64) {
 	records := []metrics.Sample{{Name: "/memory/classes/profiling/buckets:bytes"}}
-	for round.Sleep(ctx, time.Second) {
+	for round.Rest(ctx, time.Second) {
 		metrics.Read(records)
 		if records[0].Value.Uint64() > uint64(limit/profilePart) {
 			runtime.MemProfileRate = 0

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"pail/internal/access"
+	"pail/internal/base/round"
 	"pail/internal/compact"
 	"pail/internal/node"
 	"pail/internal/rules"
@@ -87,6 +88,9 @@ func (c *serveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	tick := new(round.Tick)
+	go tick.Run(context.WithoutCancel(ctx)) // a drain needs it too
+	ctx = tick.Context(ctx)
 	cores := coresWithin(memory, runtime.GOMAXPROCS(0))
 	if slices.Contains(c.Roles, "query") {
 		spareThreads()
@@ -142,6 +146,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 		ThreadTimes:     threadTimes,
 		Lateness:        lateness,
 		Stopped:         stopped,
+		Work:            tick.Work,
 		CompactInterval: c.CompactInterval,
 		Sweep:           compact.DefaultSweepTimes,
 		Ingest:          slices.Contains(c.Roles, "ingest"),

@@ -67,7 +67,7 @@ func (c *Cluster) follow(ctx context.Context) {
 		changed := c.Catalog.Changed()
 		to, found := c.actingLeader()
 		if !found {
-			waitForEither(ctx, judged, changed, heartbeatEvery)
+			round.WaitForEither(ctx, judged, changed, heartbeatEvery)
 			continue
 		}
 		if err := c.beatWhileActing(ctx, to); err != nil {
@@ -288,17 +288,5 @@ func replicaMessage(r shard.Report) *calls.Replica {
 		Keys: &calls.Range{Signal: uint32(r.Kind), Lo: r.Keys.Lo, Hi: r.Keys.Hi}, State: uint32(r.State),
 		Cpu: float32(r.CPU), ChoreCpu: float32(r.ChoreCPU), MemoryBytes: r.Memory, LoadBytes: r.Load, Quantiles: r.Quantiles,
 		Refused: float32(r.Refused), Progress: float32(r.Progress),
-	}
-}
-
-// waitForEither is round.Wait for two channels.
-func waitForEither(ctx context.Context, a, b <-chan struct{}, d time.Duration) {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-a:
-	case <-b:
-	case <-timer.C:
-	case <-ctx.Done():
 	}
 }

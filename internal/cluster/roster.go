@@ -37,7 +37,7 @@ func (c *Cluster) keepRoster(ctx context.Context) {
 			c.Log.Warn("cannot use the roster in the bucket", "err", err)
 			round.Sleep(ctx, compact.CheckpointInterval)
 		}
-		waitForEither(ctx, judged, changed, heartbeatEvery)
+		round.Doze(ctx, judged, changed, heartbeatEvery)
 	}
 }
 

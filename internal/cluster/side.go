@@ -121,7 +121,7 @@ func (c *Cluster) holders(kind signal.Kind, s catalog.Shard) catalog.Replicas {
 
 // watchStandIns has the other stand-ins pinged, since no leader says which have died.
 func (c *Cluster) watchStandIns(ctx context.Context) {
-	for round.Sleep(ctx, health.DeadAfter) {
+	for round.Rest(ctx, health.DeadAfter) {
 		for _, m := range c.standIns(c.Catalog.Roster()) {
 			c.Health.Recheck(m.Writer)
 		}

@@ -95,7 +95,7 @@ func (f *Flusher) Run(ctx context.Context) {
 				}
 			}
 		}
-		round.Wait(ctx, changed, CheckpointInterval)
+		round.Doze(ctx, changed, nil, CheckpointInterval)
 	}
 }
 
@@ -130,7 +130,7 @@ func (f *Flusher) tend(ctx context.Context, id shardID, t *tended) {
 		wait += time.Duration(rank) * standbyDelay(f.Interval)
 		switch {
 		case due.IsZero(), !awaited && f.putsOff(id, seen):
-			round.Wait(ctx, changed, CheckpointInterval)
+			round.Doze(ctx, changed, nil, CheckpointInterval)
 		case wait > 0:
 			round.Wait(ctx, changed, min(wait, CheckpointInterval))
 		case rank > 0 && sched.From(ctx).Queued(sched.KeepUp):

@@ -30,7 +30,7 @@ type Mender struct {
 
 // Run mends until ctx ends.
 func (m *Mender) Run(ctx context.Context) {
-	for round.Sleep(ctx, verdictWait) {
+	for round.Rest(ctx, verdictWait) {
 		if m.Pass(ctx) > 0 {
 			_, _ = m.Proposer.Judged(ctx) // if that fails, a hole may be mended twice, and the second is rejected
 		}

@@ -110,7 +110,7 @@ func (m *Merger) Run(ctx context.Context) {
 		if err != nil || cp.LowWatermark() < cp.Epoch {
 			round.Sleep(ctx, planEvery)
 		} else if proposed == 0 {
-			round.Wait(ctx, changed, planEvery)
+			round.Doze(ctx, changed, nil, planEvery)
 		}
 	}
 }

@@ -65,7 +65,7 @@ func (p *purger) run(ctx context.Context) {
 		due = slices.DeleteFunc(due, func(merge Merge) bool {
 			return p.running[merge.Inputs[0].ID] != nil || p.begin(ctx, &wg, planned, merge)
 		})
-		round.Wait(ctx, ended, CheckpointInterval/2)
+		round.Doze(ctx, ended, nil, CheckpointInterval/2)
 	}
 }
 

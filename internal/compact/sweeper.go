@@ -136,7 +136,7 @@ func (s *Sweeper) Run(ctx context.Context) {
 		if err := s.Pass(ctx); err != nil && ctx.Err() == nil {
 			s.opt.Log.Warn("a sweep failed, and will be tried again", "err", err)
 		}
-		round.Sleep(ctx, s.opt.Every)
+		round.Rest(ctx, s.opt.Every)
 	}
 }
 

@@ -295,7 +295,7 @@ func (s *segments) evict() {
 
 // run lets go of the last commits when no more come.
 func (s *segments) run(ctx context.Context) {
-	for round.Sleep(ctx, keepNew) {
+	for round.Rest(ctx, keepNew) {
 		s.mu.Lock()
 		s.evict()
 		s.mu.Unlock()

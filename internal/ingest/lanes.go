@@ -159,7 +159,7 @@ func (w *Writer) keepLane(ctx context.Context, i int) {
 		case open && wanted && w.lanes.inDoubt(i):
 			w.resumeLane(ctx, i, lanes[i])
 		case open == wanted:
-			round.Wait(ctx, changed, time.Second)
+			round.Doze(ctx, changed, nil, time.Second)
 		case open:
 			w.lanes.set(i, nil)
 			w.tasks.Go(func() { closeLane(ctx, lanes[i]) })

@@ -27,7 +27,7 @@ type Departures struct {
 
 // Follow watches the roster until ctx ends.
 func (d *Departures) Follow(ctx context.Context, roster func() *catalog.Roster) {
-	for going := true; going; going = round.Sleep(ctx, rollCallEvery) {
+	for going := true; going; going = round.Rest(ctx, rollCallEvery) {
 		d.From(roster())
 	}
 }

@@ -30,7 +30,7 @@ func (r *Reader) heedLifts(ctx context.Context, q signal.Query, owed commit.Fron
 // NoteTimely runs until ctx ends. When the checkpoint goes unread, as in an outage, it notes the commits that this node has heard of
 // while no lift that it has missed can have returned. Reads with their tokens then need no checkpoint.
 func (r *Reader) NoteTimely(ctx context.Context) {
-	for round.Sleep(ctx, Staleness/4) {
+	for round.Rest(ctx, Staleness/4) {
 		if len(r.Catalog.Current().Deletions.Standing) == 0 || r.Catalog.Unread() < Staleness/2 || !r.Catalog.KnowsLifts() {
 			continue
 		}

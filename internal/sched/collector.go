@@ -72,7 +72,7 @@ func (s *Scheduler) enforce(ctx context.Context, h heap) {
 		}
 		spare.ease(s)
 		milliseconds := min(room/int64(s.cores)/coreAllocates, longestLookGap.Milliseconds())
-		if !round.Sleep(ctx, max(time.Duration(milliseconds)*time.Millisecond, leastLookGap)) {
+		if !round.SleepOrIdle(ctx, max(time.Duration(milliseconds)*time.Millisecond, leastLookGap)) {
 			return
 		}
 	}

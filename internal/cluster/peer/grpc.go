@@ -79,7 +79,7 @@ func (t *TCP) Join(life context.Context, self commit.NodeID, secret []byte, h Ha
 	c.traffic = &t.traffic
 	go func() { _ = server.Serve(t.peers) }() // it ends with Stop, or with the listener
 	go func() {
-		for round.Sleep(life, forgetAfter/4) {
+		for round.Rest(life, forgetAfter/4) {
 			c.closeIdle(forgetAfter)
 		}
 		server.Stop()

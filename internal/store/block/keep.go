@@ -128,7 +128,7 @@ func (c *Cache) drop(n name, tick uint16) {
 
 // Run drops what nobody reads any more, until ctx ends.
 func (c *Cache) Run(ctx context.Context) {
-	for round.Sleep(ctx, ageEvery) {
+	for round.Rest(ctx, ageEvery) {
 		c.age()
 	}
 }

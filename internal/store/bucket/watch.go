@@ -132,7 +132,7 @@ func (w *Watch) Trouble() *Trouble {
 // Run calls report as soon as there is trouble, again every few seconds while
 // there is, and with nil once it has passed. It returns when ctx ends.
 func (w *Watch) Run(ctx context.Context, report func(*Trouble)) {
-	for round.Sleep(ctx, lookEvery) {
+	for round.Rest(ctx, lookEvery) {
 		for t := w.Trouble(); t != nil; {
 			report(t)
 			if !round.Sleep(ctx, repeatEvery) {
