@@ -69,3 +69,46 @@ report's tally 0.1 s to make, and the process 0.3 GB. The nodes' time for the au
 Two things would not have held. A stand-in that hung cost each second's sample 5 s, so the report could come an hour late. And by then
 a panel across all services takes 0.38 s to check, which is a core for each part, and a doubted one was checked three times. Now it is
 twice, except for the 300 doubts that are kept.
+
+## The audit of the whole fleet
+
+With 24 generators at scale 1, most audits never ended. Two things grew, and the estimate above had missed both, because it timed neither a doubted graph nor the nodes.
+
+**Rechecks.** One write that is given up makes a doubt of every graph that covers it, for an hour. The second check takes all other parts' writes as possible, and so tries 16 subsets at each step.
+These are the cores that one of 24 parts needs after an hour, from made-up histories on a busy machine:
+
+| Cores | Rules | Panels | Panels of all services |
+|---|---|---|---|
+| First check, before | 0.11 | 0.41 | 1.75 |
+| With settled steps remembered | 0.10 | 0.06 | 0.28 |
+| Second check of every answer, before. It had one core | 0.43 | 2.07 | 9.57 |
+| With settled steps remembered, and two subsets where they give the same bounds | 0.18 to 0.32 | 0.41 | 0.50 |
+| Also only of the answers and steps that failed, after an outage of a minute and with one part 25 s late | 0.00 | 0.05 | 0.22 |
+
+Neither change loosens a bound. A step that is right if the other parts were prompt is also right if nothing is known of them. A remembered step rests only on writes that are 155 s old,
+and a write that ends later than that voids all that is remembered. When every answer was wrong at every step, 95 s of load still left over three minutes of rechecks for one core. So they now take all cores once the load ends.
+
+**The counts of lines.** A node counts a line by host in about 0.8 µs. After 80 minutes the largest service has 600 million, so its one read needed 480 core-seconds, and had 15 s.
+The 50 busiest have 2.8 billion, which each of 24 parts asked for: 54,000 core-seconds. Cut into slices of a million rows and dealt to the parts, they need 2,300.
+
+- Asking only for a part's own hosts was rejected, since the node reads the same lines for that.
+- Counting a sample of the time was rejected, since it would miss a single lost write.
+- A part that counts for the others cannot know their writes. So it waits until none can be in flight, and hands each doubted count to the merge, which has all acknowledgements.
+
+Three parts at scale 0.015, with the store down for 36 s, gave up 14,040 operations. Their audits took 25 s, and the merge cleared all 2,219 doubts in 0.7 s. The time at scale 1 is computed, not measured.
+
+**The count of rows after a restore** made two strong reads for each instance, eight at a time, and each read of lines scanned its whole service. It now divides lines by time, and takes eight instances' samples at once.
+With the audit before it, that took 21 s where it had taken 46, at scale 0.01 on two cores. It then had 64 reads in flight and drew some 429s, so their number now follows the cores. It is bound by the nodes' CPU, at about 20 µs a row.
+
+## The mixed fleet
+
+The standard fleet has only plain remote write, and a few queries for each service. `--mixed` adds what real senders have, and draws every part of a query.
+
+The hard part was a pair. Pail joins two servers by their spacings, and promises no exact answer at a failover. Copying that logic into the check would have tested nothing. So the fleet has two kinds of pair that the documented rules do decide.
+One scrapes at different moments and misses nothing, so the answer is its first server's. The other has equal samples, and a first server that is late or down, so the answer is their union.
+A series is unbounded only within seven scrapes of a write that is overdue or was given up. The audit names the replica label, and stays exact even then.
+
+The first run on real nodes had two false alarms. Where the second server had one sample of a new series and the first server one, 15 s later, Pail could not know the interval and showed only one. That is the stated limit of a failover, and such a lone sample is now only possible.
+With twelve times the usual queries on a store of 22 minutes, all of 16,974 answers were then right.
+
+It has no OTLP deltas, native histograms, `histogram_quantile` or binary operators. Its check does not look at warnings.

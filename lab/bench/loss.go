@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
@@ -11,8 +12,8 @@ import (
 	"pail/lab/fleet"
 )
 
-// censusReads are in flight. Most are small, and spend their time waiting to be strong.
-const censusReads = 64
+// censusReads are in flight for each core, which the launched nodes share. Most are small, and spend their time waiting to be strong.
+const censusReads = 8
 
 // Loss counts the acknowledged samples and lines of the load's last seconds, and those that a kill took away.
 type Loss struct {
@@ -54,10 +55,11 @@ func (r *run) killAll(ctx context.Context) {
 
 // countLoss reads back every sample and line of the last seconds before some time. It returns nil if it could not.
 func (r *run) countLoss(ctx context.Context, end time.Time) *Loss {
+	defer func(began time.Time) { r.say("counting the last rows took %.0f s", time.Since(began).Seconds()) }(time.Now())
 	var mu sync.Mutex
 	var loss Loss
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(censusReads)
+	group.SetLimit(censusReads * min(runtime.GOMAXPROCS(0), 2*len(r.Queriers)))
 	for _, q := range r.fleet.Census(r.Fleet.Start.Truncate(time.Second).Add(end.Sub(r.start))) {
 		if !r.takes(fleet.SignalOf(q)) {
 			continue
