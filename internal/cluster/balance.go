@@ -49,8 +49,6 @@ type load struct {
 	own      int64 // of this node's
 	reported int64 // of anybody's, when it last answered
 	heard    time.Time
-	// queued is when it last refused a scan, or kept one waiting for too long.
-	queued time.Time
 }
 
 // scans forgets a report soon, since a node that is passed over makes no new one.
@@ -63,8 +61,6 @@ func (l *load) scans() int64 {
 	}
 	return max(l.own, l.reported)
 }
-
-func (l *load) hasQueue() bool { return l != nil && time.Since(l.queued) <= health.SuspectAfter }
 
 // candidate is one replica, as the balancer weighs it for one scan.
 type candidate struct {
@@ -145,27 +141,11 @@ func (b *balancer) since(shard shardID, replicas []catalog.Member) map[commit.No
 	}
 	b.shards[shard] = since
 	for node, l := range b.loads {
-		if l.scans() == 0 && !l.hasQueue() {
+		if l.scans() == 0 {
 			delete(b.loads, node)
 		}
 	}
 	return since
-}
-
-// noteQueue notes that a peer has a queue of scans.
-func (b *balancer) noteQueue(node commit.NodeID) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if l := b.loads[node]; l != nil {
-		l.queued = time.Now()
-	}
-}
-
-// queued reports whether a peer has lately had one.
-func (b *balancer) queued(node commit.NodeID) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.loads[node].hasQueue()
 }
 
 // begin notes a scan that this node sends. end is given what the peer reported, or -1.

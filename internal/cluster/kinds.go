@@ -12,11 +12,11 @@ type kinds struct {
 	scan, forward, read, proof, recent *health.Kind
 }
 
-// newKinds hedges a scan as soon as it is late, unless the other replica has a queue.
-// A second attempt at the other calls costs a request to the bucket, so they have at least as long as a ping.
-func newKinds(d *health.Detector, b *balancer) kinds {
+// newKinds hedges a scan as soon as it is late. A second attempt at the others costs a
+// request to the bucket, so they have at least as long as a ping.
+func newKinds(d *health.Detector) kinds {
 	return kinds{
-		scan:    d.Kind("scan", 2*signAfter).NotIntoQueues(b.queued),
+		scan:    d.Kind("scan", 2*signAfter),
 		forward: d.Kind("forward", ingest.ReceiptAfter+health.SuspectAfter),
 		read:    d.Kind("read", 2*health.SuspectAfter),
 		proof:   d.Kind("proof", heartbeatEvery/2),

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -64,8 +65,14 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) ([]byte, error) {
 		if len(nodes) == 0 {
 			return nil, errNoQueryNode
 		}
+		var attempts atomic.Int32 // under way
 		answer, err := health.Ask(ctx, c.kinds.scan, nodes, func(ctx context.Context, to commit.Writer) (scanned, error) {
-			return c.scanAt(ctx, to, request, req)
+			attempts.Add(1)
+			answer, err := c.scanAt(ctx, to, request, req)
+			if attempts.Add(-1) > 0 && answer.GetOutcome() == calls.Scanned_FULL {
+				return scanned{}, sched.ErrFull // as an answer, it would end the attempt that the other replica has taken
+			}
+			return answer, err
 		})
 		switch {
 		case err == nil && answer.unpaid != nil:
@@ -144,9 +151,6 @@ func (c *Cluster) scanAt(ctx context.Context, to commit.Writer, request []byte, 
 		}
 		if req.Spent != nil {
 			req.Spent(sched.Usage{CPU: time.Duration(got.CpuNanoseconds), Strain: got.Strain})
-		}
-		if got.Outcome == calls.Scanned_FULL || got.Strain > 1 {
-			c.balancer.noteQueue(to.Node)
 		}
 		switch got.Outcome {
 		case calls.Scanned_RUNNING:

@@ -106,3 +106,16 @@ func TestAScanThatOneReplicaRefusesGoesToTheOtherAndToNoThirdNode(t *testing.T) 
 		})
 	}
 }
+
+func TestAHedgeThatIsRefusedDoesNotEndTheScanThatWasTaken(t *testing.T) {
+	for _, full := range []commit.NodeID{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			replicas := &slowReplicas{full: []commit.NodeID{full}}
+			began := time.Now()
+			_, err := frontOf(t, replicas).Scan(t.Context(), shard.Request{Keys: keys.All})
+			require.NoError(t, err)
+			require.Equal(t, 2*time.Second, time.Since(began))
+			require.EqualValues(t, 2, replicas.scans.Load())
+		})
+	}
+}

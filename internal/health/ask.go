@@ -202,7 +202,6 @@ func (a *asking[T]) hedge(ctx context.Context, why Reason) {
 	p := a.best()
 	switch {
 	case p == nil:
-	case why == Late && a.queued != nil && a.queued(p.Node):
 	case p.budget.Spend(1):
 		a.Count(why)
 		a.start(ctx, p, paid)

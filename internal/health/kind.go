@@ -6,7 +6,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"pail/internal/base/hedge"
-	"pail/internal/store/commit"
 )
 
 // Reason is why a call goes on to another destination.
@@ -27,8 +26,7 @@ type Kind struct {
 
 	detector *Detector
 	soonest  time.Duration
-	worst    State                    // in which a destination is still worth asking
-	queued   func(commit.NodeID) bool // or nil
+	worst    State // in which a destination is still worth asking
 	counts   [reasons]prometheus.Counter
 }
 
@@ -52,12 +50,6 @@ func (d *Detector) Kind(name string, soonest time.Duration) *Kind {
 // OnlyAlive makes Ask give up rather than wait for a suspect, for callers that have another way. It returns k.
 func (k *Kind) OnlyAlive() *Kind {
 	k.worst = Alive
-	return k
-}
-
-// NotIntoQueues keeps a call that is merely late from being hedged to a peer that has a queue. It returns k.
-func (k *Kind) NotIntoQueues(queued func(commit.NodeID) bool) *Kind {
-	k.queued = queued
 	return k
 }
 
