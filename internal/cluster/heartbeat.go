@@ -200,6 +200,7 @@ func (c *Cluster) heartbeat() *calls.Heartbeat {
 		Capacity:        float32(sched.From(c.life).Capacity()),
 	}
 	if c.Shards != nil {
+		c.recovery.observe(c.Catalog.Roster(), c.Self.Node)
 		for _, r := range c.Shards.Reports() {
 			in.Replicas = append(in.Replicas, replicaMessage(r))
 		}

@@ -27,7 +27,7 @@ type recovery struct {
 	began time.Time
 	// served means that this node has seen every shard served, and some by itself. Until then the roster may name replicas that are gone.
 	served atomic.Bool
-	// whole means that it has then seen none loading. Later loads are the leader's splits and moves, which the leader paces.
+	// whole means that it has seen none loading either. Later loads are the leader's splits and moves, which may be urgent.
 	whole atomic.Bool
 }
 
@@ -38,6 +38,16 @@ const secondReplicasPart, leastSecondReplicas = 8, 3
 func (c *Cluster) PutsOff(kind signal.Kind, span keys.Range) bool {
 	roster := c.Catalog.Roster()
 	return !c.apart(roster) && c.recovery.putsOff(roster, c.Self.Node, kind, span)
+}
+
+// observe ends the recovery if a roster has this node serving, and every shard served and not loading.
+func (r *recovery) observe(roster *catalog.Roster, self commit.NodeID) {
+	if r.whole.Load() {
+		return
+	}
+	shards := slices.Concat(roster.Shards[:]...)
+	serves := slices.ContainsFunc(shards, func(s catalog.Replicas) bool { return slices.Contains(s.Serving, self) })
+	r.whole.Store(serves && !slices.ContainsFunc(shards, func(s catalog.Replicas) bool { return len(s.Serving) == 0 || len(s.Loading) > 0 }))
 }
 
 func (r *recovery) putsOff(roster *catalog.Roster, self commit.NodeID, kind signal.Kind, span keys.Range) bool {
@@ -62,7 +72,6 @@ func (r *recovery) putsOff(roster *catalog.Roster, self commit.NodeID, kind sign
 	}
 	if serves && !unserved {
 		r.served.Store(true)
-		r.whole.Store(!queued && ahead == 0)
 	}
 	return unserved && !r.served.Load() || queued && ahead >= max(all/secondReplicasPart, leastSecondReplicas)
 }

@@ -63,7 +63,7 @@ func TestANodeThatHasSeenEveryShardWholePutsNothingOff(t *testing.T) {
 		roster.Shards[signal.Logs] = append(roster.Shards[signal.Logs], catalog.Replicas{Keys: keys.One(i), Serving: []commit.NodeID{self}})
 	}
 	r := &recovery{began: time.Now()}
-	require.False(t, r.putsOff(roster, self, signal.Logs, keys.One(39)))
+	r.observe(roster, self)
 	for i := range roster.Shards[signal.Logs] {
 		roster.Shards[signal.Logs][i].Loading = []commit.NodeID{other}
 	}
