@@ -94,7 +94,7 @@ func TestReadsThatWaitForAFullShardFillItsDoor(t *testing.T) {
 		}
 		reads.Wait()
 		require.Greater(t, refused.Load(), int64(700))
-		require.Less(t, shards.refused.Load(), int64(20*1000), "some 60 reads wait, and ask ten times a second")
+		require.Less(t, shards.refused.Load(), int64(3*1000), "some 60 reads wait, and soon ask only once a second")
 	})
 }
 

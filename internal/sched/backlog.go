@@ -72,9 +72,10 @@ func (s *Scheduler) choked(payer string) bool {
 }
 
 // AwaitRoom returns when a read whose scan was refused should ask again. It reports false if ctx ends first.
+// Each asking costs the full node CPU, so the read waits for as long again as it has, up to a second.
 func (t *Task) AwaitRoom(ctx context.Context) bool {
 	began := time.Now()
-	if !round.Sleep(ctx, patience) {
+	if !round.Sleep(ctx, min(patience+t.waitedForRoom(), time.Second)) {
 		return false
 	}
 	if t == nil {
@@ -90,4 +91,13 @@ func (t *Task) AwaitRoom(ctx context.Context) bool {
 	t.refusedFor = time.Since(t.firstRefused)
 	t.tellDoor(t.strain())
 	return true
+}
+
+func (t *Task) waitedForRoom() time.Duration {
+	if t == nil {
+		return 0
+	}
+	t.s.mu.Lock()
+	defer t.s.mu.Unlock()
+	return t.refusedFor
 }
