@@ -27,8 +27,11 @@ func New(h *keys.Hasher) signal.Signal {
 }
 
 func newMetrics(h *keys.Hasher, now func() int64) *metrics {
-	return &metrics{hasher: h, now: now, coldScans: newColdScans()}
+	return &metrics{hasher: h, now: now, coldScans: newColdScans(), sheets: tail.NewSheets()}
 }
+
+// SheetsOf returns the memory for sheets of a signal that New has returned.
+func SheetsOf(s signal.Signal) *tail.Sheets { return s.(*metrics).sheets }
 
 // memoryOf returns about what the warming of a cache may hold, besides what it makes. A scan's
 // blocks may take half of that, and so may each of the three parts of a flush.
@@ -43,6 +46,7 @@ type metrics struct {
 	hasher    *keys.Hasher
 	now       func() int64
 	coldScans *coldScans
+	sheets    *tail.Sheets
 }
 
 func (m *metrics) NewTail(r keys.Range, compacted []signal.Block) signal.Tail {
@@ -52,7 +56,7 @@ func (m *metrics) NewTail(r keys.Range, compacted []signal.Block) signal.Tail {
 			cold = max(cold, after(c.MaxTime))
 		}
 	}
-	return &shard{Tail: tail.New(r, m.now), hasher: m.hasher, now: m.now, warmth: warmth{cold: cold, coldScans: m.coldScans}}
+	return &shard{Tail: tail.New(r, m.now, m.sheets), hasher: m.hasher, now: m.now, warmth: warmth{cold: cold, coldScans: m.coldScans}}
 }
 
 func (m *metrics) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out signal.BlockSink) error {

@@ -20,7 +20,7 @@ func (s *shard) scan(ctx context.Context, v signal.View, f *series.Filter, work 
 		defer done()
 	}
 	loaded := s.warmth.from(v.Tenant, f) // first, since it falls after the points are in the tail
-	pinned, err := s.Pin(ctx, v, f)
+	pinned, err := s.PinWithSheets(ctx, v, f, loaded)
 	if err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ type overTime struct {
 func (p *Plan) overTime(n *parser.Call, place int, g Grid) term {
 	o := &overTime{Plan: p, name: n.Func.Name, function: promql.FunctionCalls[n.Func.Name], args: slices.Clone(n.Args), stops: g}
 	var t term
-	var scan func(context.Context, samples) error
+	var scan scanOf
 	var offset time.Duration
 	switch arg := n.Args[place].(type) {
 	case *parser.MatrixSelector:
@@ -75,17 +75,23 @@ func (p *Plan) overTime(n *parser.Call, place int, g Grid) term {
 		defer memory.release()
 		sweeps := newEach[sweep](p)
 		defer sweeps.visit((*sweep).release)
-		return scan(ctx, func(w *worker, pairs []series.Pair, c *series.Columns) error {
+		sweepOf := func(w *worker) *sweep {
 			s := sweeps.of(w)
 			if s.overTime == nil {
 				*s = sweep{overTime: o, memory: memory, input: make(promql.Matrix, 1)}
 				s.windows = newWindows(o.stops, o.width.Milliseconds())
 				s.helper.LookbackDelta = time.Duration(p.lookback) * time.Millisecond
 			}
+			return s
+		}
+		return scan(ctx, func(w *worker, pairs []series.Pair, c *series.Columns) error {
+			s := sweepOf(w)
 			if err := s.compute(w, pairs, c); err != nil {
 				return err
 			}
 			return w.pass(&s.line, out)
+		}, func(w *worker, family []series.Pair, rows *series.Rows) error {
+			return sweepOf(w).passRows(w, family, rows, out)
 		})
 	}
 	return t
@@ -94,7 +100,7 @@ func (p *Plan) overTime(n *parser.Call, place int, g Grid) term {
 func (o *overTime) keepsName() bool { return o.name == "last_over_time" || o.name == "first_over_time" }
 
 // subquery is like Plan.selector.
-func (p *Plan) subquery(n *parser.SubqueryExpr, outer Grid) (term, func(context.Context, samples) error) {
+func (p *Plan) subquery(n *parser.SubqueryExpr, outer Grid) (term, scanOf) {
 	g := Grid{Step: SubqueryStep.Milliseconds()}
 	if n.Step != 0 {
 		g.Step = n.Step.Milliseconds()
@@ -117,7 +123,7 @@ func (p *Plan) subquery(n *parser.SubqueryExpr, outer Grid) (term, func(context.
 	if t.run == nil {
 		return term{}, nil
 	}
-	return t, func(ctx context.Context, out samples) error {
+	return t, func(ctx context.Context, out samples, _ rowSink) error {
 		memory := p.account()
 		defer memory.release()
 		buffers, columns := newEach[[]series.Float](p), newEach[ownColumns](p)
@@ -168,13 +174,18 @@ func (s *sweep) compute(w *worker, pairs []series.Pair, c *series.Columns) error
 		err = cmp.Or(s.computeSome(c, from, l.values[from:from+count]), w.did(count*s.windows.longest))
 		from += count
 	}
+	s.finish(l)
+	return err
+}
+
+// finish deals with the name of a line that has its values.
+func (s *sweep) finish(l *line) {
 	if !s.judged && (s.name == "rate" || s.name == "increase") && l.named() && l.count() > 0 {
-		s.judgeName()
+		s.judgeName(l)
 	}
 	if !s.keepsName() {
 		l.dropName()
 	}
-	return err
 }
 
 // computeSome asks the engine about the windows that the formula declines.
@@ -230,9 +241,9 @@ func (s *sweep) withoutMarkers(c *series.Columns) (*series.Columns, error) {
 	return &s.unmarked.Columns, s.unmarked.set(slices.DeleteFunc(s.floats, func(f series.Float) bool { return !present(f.F) }), s.memory)
 }
 
-func (s *sweep) judgeName() {
+func (s *sweep) judgeName(l *line) {
 	s.judged = true
-	_, name := s.line.pairs[0].Split()
+	_, name := l.pairs[0].Split()
 	if !slices.ContainsFunc([]string{"_total", "_sum", "_count", "_bucket"}, func(suffix string) bool { return bytes.HasSuffix(name, []byte(suffix)) }) {
 		s.note(annotations.New().Add(annotations.NewPossibleNonCounterInfo(string(name), s.args[0].PositionRange())))
 	}

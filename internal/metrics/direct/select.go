@@ -13,13 +13,16 @@ import (
 // samples takes the points of a series, which it must not change, from several workers at once.
 type samples func(w *worker, pairs []series.Pair, c *series.Columns) error
 
+// scanOf gives some series to one sink, and any rows to the other.
+type scanOf = func(context.Context, samples, rowSink) error
+
 // ReadsCounter reports whether a function takes any fall of a series for a reset.
 func ReadsCounter(function string) bool {
 	return function == "rate" || function == "increase" || function == "irate" || function == "resets"
 }
 
 // selector returns the term of a selector, but for its run, and the scan of the points that lie up to some time before its steps.
-func (p *Plan) selector(n *parser.VectorSelector, g Grid, width int64, counter, sparse bool) (term, func(context.Context, samples) error) {
+func (p *Plan) selector(n *parser.VectorSelector, g Grid, width int64, counter, sparse bool) (term, scanOf) {
 	if n.Timestamp != nil || n.Anchored || n.Smoothed {
 		return term{}, nil
 	}
@@ -35,12 +38,21 @@ func (p *Plan) selector(n *parser.VectorSelector, g Grid, width int64, counter, 
 		t.name, t.mixed, t.sameness.name = names[0], false, names[0]
 	}
 	refusesDeltas := counter || p.counting
-	return t, func(ctx context.Context, out samples) error {
+	return t, func(ctx context.Context, out samples, outRows rowSink) error {
+		s := s
+		s.Rows = g.Steps <= maxRowSteps
 		memory := p.account()
 		defer memory.release()
 		families := newEach[family](p)
 		columns := newEach[ownColumns](p)
 		return p.store.Scan(ctx, s, func(ctx context.Context, number int, one *series.Series) error {
+			if one.Rows != nil {
+				if err := t.sameness.takeRows(one, s.Wary); err != nil {
+					return err
+				}
+				w := p.worker(ctx, number)
+				return outRows(w, families.of(w).pairsOf(one), one.Rows)
+			}
 			if len(one.Blobs) > 0 {
 				return ErrHistograms
 			}
@@ -137,7 +149,7 @@ func (p *Plan) latest(n *parser.VectorSelector, g Grid) term {
 			}
 			lasts(c, l.windows, 0, l.values) // a staleness marker is absent
 			return w.pass(&l.line, out)
-		})
+		}, latestOfRows(g, p.lookback, memory, out))
 	}
 	return t
 }

@@ -30,6 +30,7 @@ const (
 	Unmarked Traits = 1 << iota // none but the last is a staleness marker
 	Rising                      // each that is no marker is at least the one before
 	Even                        // no spacing is a tenth longer than another
+	Unpaired                    // no three spacings alternate as those of two senders do. Only sheets find that out
 )
 
 // Values returns all the values.

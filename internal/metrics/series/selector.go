@@ -30,6 +30,10 @@ type Selector struct {
 	// a value or two will be asked for in each span of so many milliseconds.
 	Columns bool
 	Stride  int64
+	// Rows, beside Needs, allows a scan to give series in that form.
+	Rows bool
+	// Among says that only the series with some keys are wanted. A scan may visit the others too.
+	Among KeySet
 	// Windows says which of the span's points the engine will read. Scans pass over it, and a piece applies it to what they find.
 	Windows Windows
 	// Workers is how many goroutines may visit series at once. Zero stands for one.
@@ -47,6 +51,9 @@ type Selector struct {
 	// ready has, for some of Matchers, what an earlier Filter has compiled.
 	ready map[*labels.Matcher]*regex.Matcher
 }
+
+// TakesRows reports whether a scan may give Rows.
+func (s *Selector) TakesRows() bool { return s.Rows && s.Needs != nil }
 
 // Plain returns a selector of the same points, with all their labels, that allows no shortcut.
 func (s Selector) Plain() Selector {
@@ -239,12 +246,21 @@ const (
 // JudgesPairs reports whether there are matchers on anything but the name and the job.
 func (f *Filter) JudgesPairs() bool { return len(f.others) > 0 }
 
+// Concerns reports whether there are matchers on a pair's label.
+func (f *Filter) Concerns(p Pair) bool {
+	return slices.ContainsFunc(f.others, func(c Condition) bool { return c.names(p) })
+}
+
+func (c *Condition) names(p Pair) bool {
+	return len(p) > len(c.prefix) && string(p[:len(c.prefix)]) == c.prefix
+}
+
 // Judge returns the verdict on a pair. A series matches if none of its pairs
 // refuses and Required of them satisfy.
 func (f *Filter) Judge(ctx context.Context, p Pair) (Verdict, error) {
 	for i := range f.others {
 		c := &f.others[i]
-		if len(p) <= len(c.prefix) || string(p[:len(c.prefix)]) != c.prefix {
+		if !c.names(p) {
 			continue
 		}
 		matches, err := c.MatchesPair(ctx, p)

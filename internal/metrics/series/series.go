@@ -111,6 +111,10 @@ type Series struct {
 	Points
 	// Columns, unless it is nil, has the points instead. That takes a selector which allows it.
 	Columns *Columns
+	// Rows, unless it is nil, stands for many series of this name and job. That too takes a selector which allows it.
+	Rows *Rows
+	// Key is set by some scans of what is stored.
+	Key StoredKey
 
 	// Siblings, in a scan of what is stored, says that it may be one of several strands of a series.
 	Siblings bool

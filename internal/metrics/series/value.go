@@ -70,14 +70,23 @@ func ValueLen(b []byte) int {
 
 // Add appends a point whose value is at the start of b, which ValueLen has accepted.
 func (p *Points) Add(t int64, b []byte) {
-	switch head, n := binary.Uvarint(b); head & tagMask {
-	case wholeTag:
-		p.Floats = append(p.Floats, Float{T: t, F: float64(int64(head >> tagBits))})
-	case floatTag:
-		p.Floats = append(p.Floats, Float{T: t, F: math.Float64frombits(binary.LittleEndian.Uint64(b[n:]))})
-	default:
+	if f, isFloat := FloatOf(b); isFloat {
+		p.Floats = append(p.Floats, Float{T: t, F: f})
+	} else {
+		head, n := binary.Uvarint(b)
 		p.Blobs = append(p.Blobs, Blob{t, b[n:][:head>>tagBits]})
 	}
+}
+
+// FloatOf returns the value at the start of b, which ValueLen has accepted, unless that is a blob.
+func FloatOf(b []byte) (f float64, isFloat bool) {
+	switch head, n := binary.Uvarint(b); head & tagMask {
+	case wholeTag:
+		return float64(int64(head >> tagBits)), true
+	case floatTag:
+		return math.Float64frombits(binary.LittleEndian.Uint64(b[n:])), true
+	}
+	return 0, false
 }
 
 // ReadFloat reads what AppendFloat appended.

@@ -30,6 +30,7 @@ const Reach = wideMargin
 // putOff is the series that the next scan reads again.
 type putOff struct {
 	margins []marginOf
+	stored  []series.StoredKey // of the same series
 	names   map[string]bool
 	widest  int64
 	largest int // how many of them one family has held
@@ -46,14 +47,14 @@ type seriesKey [3]uint32
 
 func (m marginOf) compare(key seriesKey) int { return slices.Compare(m.seriesKey[:], key[:]) }
 
-const putOffBytes = 2 * int(unsafe.Sizeof(marginOf{})) // for each series, in a list that grows
+const putOffBytes = 2*int(unsafe.Sizeof(marginOf{})) + 2*8 // for each series, in a list that grows
 
 func (p *putOff) join(other putOff) {
 	if p.names == nil {
 		p.names = map[string]bool{}
 	}
 	maps.Copy(p.names, other.names)
-	p.margins = append(p.margins, other.margins...)
+	p.margins, p.stored = append(p.margins, other.margins...), append(p.stored, other.stored...)
 	p.widest, p.largest = max(p.widest, other.widest), max(p.largest, other.largest)
 }
 
@@ -99,15 +100,21 @@ func (r *reading) key() seriesKey {
 }
 
 // putOff has the series whose set is r.set read again with at least some margin, or else the widest. It is read three times at most.
-func (r *reading) putOff(wanted int64) error {
+func (r *reading) putOff(wanted int64, stored series.StoredKey) error {
 	if r.margin > 0 {
 		wanted = wideMargin
 	}
-	margin := min(max(wanted+wanted/3, narrowMargin), wideMargin)
-	r.later.join(putOff{margins: []marginOf{{r.key(), int32(margin)}}, widest: margin})
+	margin := marginFor(wanted)
+	r.later.join(putOff{margins: []marginOf{{r.key(), int32(margin)}}, stored: []series.StoredKey{stored}, widest: margin})
 	r.later.names[r.name] = true
 	return r.hold(0)
 }
+
+// marginFor leaves some slack, so that a second reading mostly suffices.
+func marginFor(wanted int64) int64 { return min(max(wanted+wanted/3, narrowMargin), wideMargin) }
+
+// marginScrapes is how many scrapes of a server can bear on a point.
+const marginScrapes = 2*evenReach + 2
 
 // wantedMargin returns the margin that a series needs, to judge by what has been read of its strands. Some of those reach into the span.
 func (r *reading) wantedMargin(strands, inSpan []strand) (wanted int64) {
@@ -134,7 +141,6 @@ func (r *reading) wantedMargin(strands, inSpan []strand) (wanted int64) {
 }
 
 func (r *reading) marginOfReplica(s *strand, firstEnd int64) int64 {
-	const scrapes = 2*evenReach + 2
 	if s.hasDeltas() { // the other server's next delta may cover them, however late it ends
 		return wideMargin
 	}
@@ -142,7 +148,7 @@ func (r *reading) marginOfReplica(s *strand, firstEnd int64) int64 {
 	if s.Len() < 2 || firstEnd < first(s.Points) {
 		return r.margin + 1
 	}
-	return scrapes * ((last(s.Points) - first(s.Points)) / int64(s.Len()-1))
+	return marginScrapes * ((last(s.Points) - first(s.Points)) / int64(s.Len()-1))
 }
 
 // marginOfDeltas reaches the deltas that those of the span follow.

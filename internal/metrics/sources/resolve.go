@@ -30,7 +30,7 @@ func (r *reading) resolve(h *heldSeries) (err error) {
 	}
 	r.spanned = r.withoutMargin(r.spanned[:0], strands)
 	if wanted := r.wantedMargin(strands, r.spanned); wanted > r.margin {
-		return r.putOff(wanted)
+		return r.putOff(wanted, h.stored)
 	}
 	var stints map[*source][]*stint
 	switch {

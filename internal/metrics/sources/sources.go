@@ -52,6 +52,7 @@ func (r Reader) Scan(ctx context.Context, s series.Selector, visit series.VisitO
 	if s = first.Selector; s.Needs != nil {
 		s.Needs = func(p series.Pair) bool { return first.Needs(p) || p.IsSource() }
 	}
+	s.Rows = s.Rows && first.byKey()
 	later, err := first.read(s, visit)
 	for err == nil && later.margins != nil {
 		bytes := int64(putOffBytes * len(later.margins))
@@ -64,14 +65,21 @@ func (r Reader) Scan(ctx context.Context, s series.Selector, visit series.VisitO
 	return err
 }
 
+// byKey reports whether a series is made of the stored ones that have its key, and is matched as they are.
+func (r *reading) byKey() bool { return r.Shown == 0 && r.hidden == nil && r.apart == nil && !r.asSent }
+
 // readAgain reads the series that were put off, a slice of them in each scan.
 func (r *reading) readAgain(only putOff, visit series.VisitOn) (later putOff, err error) {
 	slices.SortFunc(only.margins, func(a, b marginOf) int { return a.compare(b.seriesKey) })
 	r.only = only
 	r.slices = only.slices(r.Selector)
+	again := only.selector(r.Selector)
+	if r.byKey() {
+		again.Among = series.KeySetOf(only.stored)
+	}
 	for r.slice = 0; r.slice < r.slices && err == nil; r.slice++ {
 		var more putOff
-		more, err = r.read(only.selector(r.Selector), visit)
+		more, err = r.read(again, visit)
 		later.join(more)
 	}
 	later.largest *= r.slices
@@ -125,6 +133,7 @@ type reading struct {
 	slice, slices int
 
 	name, job string
+	stored    series.StoredKey // of the strand that is being taken
 	bySet     map[string]int
 	held      []heldSeries
 	plain     *series.Points // of the strands that are not packed
@@ -144,6 +153,7 @@ type reading struct {
 // heldSeries is the strands that have one set of labels.
 type heldSeries struct {
 	set     string
+	stored  series.StoredKey
 	margin  int64
 	strands []strand
 }
@@ -214,6 +224,9 @@ func (r *reading) take(s *series.Series) error {
 			return err
 		}
 	}
+	if s.Rows != nil {
+		return r.visit(s)
+	}
 	sourced := series.HasSource(s.Pairs)
 	if r.needsNoWork(s) {
 		r.lone = series.Series{Name: s.Name, Job: s.Job, Pairs: s.Pairs, Points: s.Points, Columns: s.Columns, AsStored: !sourced}
@@ -224,7 +237,7 @@ func (r *reading) take(s *series.Series) error {
 		r.lone.Suspect = r.Wary && !sourced && r.beginsToLookMixed(&r.lone)
 		return r.emit(&r.lone)
 	}
-	r.name, r.job = s.Name, s.Job
+	r.name, r.job, r.stored = s.Name, s.Job, s.Key
 	source, scattered, err := r.split(s.Pairs)
 	if err != nil {
 		return err
@@ -319,7 +332,7 @@ func (r *reading) keep(from *source, points series.Points, alone bool) error {
 	}
 	if alone {
 		defer func(before int64) { r.bytes = before }(r.bytes)
-		return r.resolve(&heldSeries{string(r.set), margin, []strand{{source: from, Points: points}}})
+		return r.resolve(&heldSeries{string(r.set), r.stored, margin, []strand{{source: from, Points: points}}})
 	}
 	at, known := r.bySet[string(r.set)]
 	if !known {
@@ -327,7 +340,7 @@ func (r *reading) keep(from *source, points series.Points, alone bool) error {
 			r.bySet = map[string]int{}
 		}
 		at = len(r.held)
-		r.held = append(r.held, heldSeries{set: string(r.set), margin: margin})
+		r.held = append(r.held, heldSeries{set: string(r.set), stored: r.stored, margin: margin})
 		r.bySet[r.held[at].set] = at
 		size += seriesBytes + len(r.set)
 	}

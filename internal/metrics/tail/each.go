@@ -3,6 +3,7 @@ package tail
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"pail/internal/metrics/series"
@@ -20,6 +21,9 @@ type scanner struct {
 	codec    series.Codec
 	siblings siblings
 	lacking  lacking
+	sheetScanner
+	// So many series of a family have been visited without a sheet, and so many of those had only floats.
+	plain, floats int
 }
 
 var scanners = sync.Pool{New: func() any { return new(scanner) }}
@@ -29,6 +33,7 @@ func (sc *scanner) release() {
 	sc.needed.Use(nil, 0)
 	sc.lacking.of, sc.lacking.family = nil, nil
 	sc.decoder.Release()
+	sc.forgetSheets()
 	scanners.Put(sc)
 }
 
@@ -51,7 +56,9 @@ func (p *Pinned) batches() (batches [][]pinnedGroup) {
 			batches = append(batches, p.groups[first:i])
 			first, load = i, 0
 		}
-		if load += len(g.ids); g.needles == nil || len(p.groups) > maxNeedles {
+		if load += len(g.ids); g.view != 0 {
+			load += len(g.ids)
+		} else if g.needles == nil || len(p.groups) > maxNeedles {
 			load += points * len(g.ids)
 		}
 	}
@@ -66,35 +73,75 @@ var errListed = errors.New("the group can add nothing to the listing")
 func (p *Pinned) each(ctx context.Context, groups []pinnedGroup, visit series.Visit) error {
 	sc := scanners.Get().(*scanner)
 	defer sc.release()
-	sought := p.filter.Sought
-	for i := range groups {
-		g := &groups[i]
-		if g.strands == series.Keyed && sc.siblings.of != g.family && sought == nil {
-			sc.siblings.find(groups[i:])
+	for len(groups) > 0 {
+		count := 1
+		for count < len(groups) && groups[count].family == groups[0].family {
+			count++
 		}
-		all := sought == nil || sought.LacksFamily(g.family.name, g.service.job)
-		if sought != nil && !sc.lacking.mayBeIn(g, p.filter) && !all {
-			continue
-		}
-		err := sc.eachSlot(ctx, p, g, func(slot int, numbers []byte) error {
-			if !all && !sc.lacking.isIn(numbers, g, sought) {
-				return nil
-			}
-			err := sc.visit(p, g, slot, numbers, visit)
-			all = sought == nil || sought.LacksFamily(g.family.name, g.service.job)
-			if err == nil && !all && !sc.lacking.mayBeIn(g, p.filter) {
-				return errListed
-			}
-			return err
-		})
-		if err == nil || errors.Is(err, errListed) {
-			err = sched.Yield(ctx)
-		}
-		if err != nil {
+		if err := sc.eachOfFamily(ctx, p, groups[:count], visit); err != nil {
 			return err
 		}
+		groups = groups[count:]
 	}
 	return nil
+}
+
+// eachOfFamily takes what it can from sheets, and the rest from runs and logs.
+func (sc *scanner) eachOfFamily(ctx context.Context, p *Pinned, family []pinnedGroup, visit series.Visit) (err error) {
+	if slices.ContainsFunc(family, func(g pinnedGroup) bool { return g.view != 0 }) {
+		err = sc.chooseRows(ctx, p, family)
+	}
+	fromSheets := 0
+	sc.plain, sc.floats = 0, 0
+	for i := 0; i < len(family) && err == nil; i++ {
+		g := &family[i]
+		v := p.viewOf(g)
+		if v != nil {
+			var count int
+			count, err = sc.eachRow(p, g, visit)
+			fromSheets += count
+		}
+		if err == nil && (v == nil || v.lacking) {
+			if g.strands == series.Keyed && sc.siblings.of != g.family && p.filter.Sought == nil {
+				sc.siblings.find(family)
+			}
+			err = sc.eachOfGroup(ctx, p, g, visit)
+		}
+		if err == nil {
+			err = sched.Yield(ctx)
+		}
+	}
+	if p.sheets != nil {
+		p.sheets.plainly.Add(int64(sc.plain))
+	}
+	if p.asks() {
+		family[0].family.credit.Add(int64(fromSheets + sc.floats))
+	}
+	return err
+}
+
+// eachOfGroup reads runs and logs. If the group has a view, it takes only the rows that that lacks.
+func (sc *scanner) eachOfGroup(ctx context.Context, p *Pinned, g *pinnedGroup, visit series.Visit) error {
+	sought, v := p.filter.Sought, p.viewOf(g)
+	all := sought == nil || sought.LacksFamily(g.family.name, g.service.job)
+	if sought != nil && !sc.lacking.mayBeIn(g, p.filter) && !all {
+		return nil
+	}
+	err := sc.eachSlot(ctx, p, g, func(slot int, numbers []byte) error {
+		if !all && !sc.lacking.isIn(numbers, g, sought) || v != nil && v.rows[slot].traits&lackingRow == 0 {
+			return nil
+		}
+		err := sc.visit(p, g, slot, numbers, visit)
+		all = sought == nil || sought.LacksFamily(g.family.name, g.service.job)
+		if err == nil && !all && !sc.lacking.mayBeIn(g, p.filter) {
+			return errListed
+		}
+		return err
+	})
+	if errors.Is(err, errListed) {
+		return nil
+	}
+	return err
 }
 
 func (sc *scanner) visit(p *Pinned, g *pinnedGroup, slot int, numbers []byte, visit series.Visit) error {
@@ -103,9 +150,21 @@ func (sc *scanner) visit(p *Pinned, g *pinnedGroup, slot int, numbers []byte, vi
 		return err
 	}
 	sc.lacking.stale = true
-	s.Name, s.Job = g.family.name, g.service.job
+	if sc.plain++; len(s.Blobs) == 0 {
+		sc.floats++
+	}
 	s.Siblings = g.strands == series.Scattered || g.strands == series.Keyed && (f.Sought != nil || sc.siblings.mayHave(g.ids[slot]))
-	f.SetPairs(s, func(dst []series.Pair, needs func(series.Pair) bool) []series.Pair {
+	return sc.label(p, g, slot, numbers, visit)
+}
+
+// label visits sc.series, which has its points, as the series of a slot.
+func (sc *scanner) label(p *Pinned, g *pinnedGroup, slot int, numbers []byte, visit series.Visit) error {
+	s := &sc.series
+	s.Name, s.Job, s.Key = g.family.name, g.service.job, 0
+	if g.strands != series.Scattered {
+		s.Key = series.StoredKeyOf(g.ids[slot])
+	}
+	p.filter.SetPairs(s, func(dst []series.Pair, needs func(series.Pair) bool) []series.Pair {
 		return g.appendPairs(dst, numbers, &sc.needed, needs)
 	})
 	return visit(s)
@@ -141,7 +200,7 @@ func (sc *scanner) eachSlot(ctx context.Context, p *Pinned, g *pinnedGroup, take
 	for slot, id := range g.ids {
 		var numbers []byte
 		numbers, labels = nextBytes(labels)
-		if !p.keys.Contains(series.Key(g.service.keys, id)) || g.needles != nil && !g.needles.mayBeIn(numbers) {
+		if !p.wants(g, id) || g.needles != nil && !g.needles.mayBeIn(numbers) {
 			continue
 		}
 		if matches, err := sc.matches(ctx, p.filter, g, numbers); err != nil {

@@ -43,6 +43,7 @@ func (w *sweeper) evict(s *service, f *family, index int) {
 	}
 	next.log = renumberLog(g.log, &moved)
 	next.settled, next.settledTrims = renumberLog(g.settled, &moved), g.settledTrims
+	g.sheet.drop()
 	*g, f.open, s.evicted = next, min(f.open, index), s.evicted+dead
 	for slot, id := range g.ids {
 		f.list(id, placeOf(index, slot))

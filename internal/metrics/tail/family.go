@@ -3,6 +3,7 @@ package tail
 import (
 	"encoding/binary"
 	"math"
+	"sync/atomic"
 	"unsafe"
 
 	"pail/internal/metrics/series"
@@ -40,7 +41,8 @@ type family struct {
 
 	// strands says what kinds of strand it has held.
 	strands series.Strands
-	listed  int32 // its place among its namesakes, which Tail.mu guards
+	listed  int32        // its place among its namesakes, which Tail.mu guards
+	credit  atomic.Int64 // towards sheets
 	places  places
 	groups  []*group // an emptied one stays, to be filled again
 	open    int      // no group before this one has room
@@ -64,6 +66,7 @@ type group struct {
 	// The log is in parts, so that a long one is never copied whole. Add appends to the last.
 	fullLogs [][]byte
 	log      []byte
+	sheet    *sheet // or nil
 }
 
 // create adds a series to one of s's families, and counts its memory.

@@ -236,6 +236,7 @@ func (l *Loader) install(s *service, f *family, index int, runs []run) {
 	defer s.mu.Unlock()
 	g := f.groups[index]
 	g.runs = slices.Concat(runs, g.runs)
+	g.sheet.dropIfBefore(runs[0].maxTime)
 	s.bytes += bytes
 	l.tail.bytes.Add(bytes)
 }

@@ -10,6 +10,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/metrics/series"
+	"pail/internal/metrics/sources"
 	"pail/internal/sched"
 	"pail/internal/signal"
 )
@@ -27,6 +28,15 @@ type Pinned struct {
 	groups   []pinnedGroup
 	records  []record
 	charge   func(bytes int64) error
+
+	// sheets is nil unless the scan may use them. It then has no need of blocks.
+	sheets *Sheets
+	now    int64
+	// knownFrom is like From for the margins of a pair's series. No deletion covers a later point either.
+	knownFrom int64
+	views     []sheetView
+	sheetRows []sheetRow // of the views
+	earned    []groupOf  // that should have a sheet
 
 	borrow   func(bytes int64) error
 	borrowed int64 // for groups and records
@@ -57,15 +67,60 @@ type pinnedGroup struct {
 	needles needles
 	// The group's visible records are Pinned.records[firstRecord:endRecord].
 	firstRecord, endRecord int
+	view                   int // its place in Pinned.views, from 1, or zero
 }
 
 // idlePinned saves a scan of many jobs from growing its lists anew.
 var idlePinned = sync.Pool{New: func() any { return new(Pinned) }}
 
 // Pin finds what a filter may match in a view. If there is no error, Release must follow.
-func (t *Tail) Pin(ctx context.Context, v signal.View, f *series.Filter) (_ *Pinned, err error) {
+func (t *Tail) Pin(ctx context.Context, v signal.View, f *series.Filter) (*Pinned, error) {
+	return t.pin(ctx, v, f, nil)
+}
+
+// PinWithSheets is Pin for a query, in a tail that has loaded all points from some time on. It uses sheets only if the scan needs no blocks.
+func (t *Tail) PinWithSheets(ctx context.Context, v signal.View, f *series.Filter, loaded int64) (*Pinned, error) {
+	matchesSources := slices.ContainsFunc(f.Others(), func(c series.Condition) bool { return c.Label() == "" })
+	if !f.Columns || f.LabelsOnly || f.Stream != series.Samples || matchesSources || f.MinTime < max(loaded, t.now()-RecentSpan-sources.Reach) {
+		return t.Pin(ctx, v, f)
+	}
+	p, err := t.pin(ctx, v, f, t.sheets)
+	if err != nil {
+		return nil, err
+	}
+	if f.MinTime < p.From {
+		p.Release()
+		return t.Pin(ctx, v, f)
+	}
+	if slices.ContainsFunc(p.groups, func(g pinnedGroup) bool { return g.view != 0 && g.strands == series.Keyed }) {
+		p.knownFrom = max(loaded, t.knownFrom(v, p))
+	}
+	if err := t.makeSheets(ctx, p.earned); err != nil {
+		p.Release()
+		return nil, err
+	}
+	return p, nil
+}
+
+// knownFrom returns the time from which the tail has the points of a view, as far as any margin of a scan reaches.
+func (t *Tail) knownFrom(v signal.View, p *Pinned) int64 {
+	wide := *p.filter
+	wide.MinTime -= sources.Reach
+	wide.MaxTime = min(wide.MaxTime, math.MaxInt64-sources.Reach) + sources.Reach
+	from := max(p.From, t.from(v, &wide))
+	for _, d := range v.Deleted {
+		if first, last := d.Millis(); first <= wide.MaxTime {
+			from = max(from, min(last, math.MaxInt64-1)+1)
+		}
+	}
+	return from
+}
+
+func (t *Tail) pin(ctx context.Context, v signal.View, f *series.Filter, sheets *Sheets) (_ *Pinned, err error) {
 	p := idlePinned.Get().(*Pinned)
+	views, sheetRows := p.views, p.sheetRows
 	*p = Pinned{runsFrom: math.MinInt64, filter: f, keys: v.Keys, charge: v.Charge, borrow: v.Borrow, families: p.families, groups: p.groups, records: p.records}
+	p.sheets, p.now, p.views, p.sheetRows = sheets, t.now(), views, sheetRows
 	defer func() {
 		if err != nil {
 			p.Release()
@@ -82,12 +137,18 @@ func (t *Tail) Pin(ctx context.Context, v signal.View, f *series.Filter) (_ *Pin
 			return nil, err
 		}
 	}
-	p.From = t.gaps.after(v.Tenant, f)
-	p.From = max(p.From, t.dropped.Load()) // last, since gaps before it are forgotten
-	if v.Expired != 0 && f.MinTime < v.Expired {
-		p.From = max(p.From, v.Expired)
-	}
+	p.From = t.from(v, f)
 	return p, nil
+}
+
+// from returns Pinned.From, once the groups are pinned.
+func (t *Tail) from(v signal.View, f *series.Filter) int64 {
+	from := t.gaps.after(v.Tenant, f)
+	from = max(from, t.dropped.Load()) // last, since gaps before it are forgotten
+	if v.Expired != 0 && f.MinTime < v.Expired {
+		from = max(from, v.Expired)
+	}
+	return from
 }
 
 // findFamilies lists those whose job and name match.
@@ -151,13 +212,22 @@ func (p *Pinned) pinFamilies(t *Tail, families []*family, visible func(signal.Re
 	for _, f := range families {
 		p.copyGroups(f)
 	}
-	kept := slices.DeleteFunc(p.groups[first:], func(g pinnedGroup) bool { return !g.needles.mayBeIn(g.labels) })
+	kept := slices.DeleteFunc(p.groups[first:], func(g pinnedGroup) bool { return !g.needles.mayBeIn(g.labels) || !p.wantsAny(&g) })
 	p.groups = p.groups[:first+len(kept)]
 	if len(kept) <= 2*len(families) && !p.filter.LabelsOnly {
 		p.touched += touch(kept)
 	}
 	for i := range kept {
 		g := &kept[i]
+		if g.sheet != nil && p.sheets != nil && g.strands != series.Scattered {
+			p.pinSheet(g, visible)
+		}
+		if v := p.viewOf(g); v != nil && !v.lacking {
+			if err := p.pay(); err != nil {
+				return err
+			}
+			continue
+		}
 		g.firstRecord = len(p.records)
 		p.pinRecords(g.settled, max(p.filter.MinTime, p.runsFrom), nil)
 		for part := range len(g.fullLogs) + 1 {
@@ -181,8 +251,25 @@ func (p *Pinned) copyGroups(f *family) {
 		}
 		if own := p.needles.through(g.sieve); own == nil || len(own) > 0 {
 			p.groups = append(p.groups, pinnedGroup{group: *g, service: s, family: f, pairs: g.symbols.pairList, strands: f.strands, needles: own})
+			if p.asks() && f.lacksSheet(g) {
+				p.earned = append(p.earned, groupOf{f, g})
+			}
 		}
 	}
+}
+
+// asks reports whether the scan is one of those for which sheets are made.
+func (p *Pinned) asks() bool {
+	return p.sheets != nil && p.filter.Among == nil && p.filter.MinTime >= p.now-RecentSpan
+}
+
+// wants reports whether the scan is of the key of one of a group's series.
+func (p *Pinned) wants(g *pinnedGroup, id uint64) bool {
+	return p.keys.Contains(series.Key(g.service.keys, id)) && (g.strands == series.Scattered || p.filter.Among.MayHave(id))
+}
+
+func (p *Pinned) wantsAny(g *pinnedGroup) bool {
+	return p.filter.Among == nil || slices.ContainsFunc(g.ids, func(id uint64) bool { return p.wants(g, id) })
 }
 
 // touch reads a byte of each thing that a scan of some groups begins with. The scan of a small
@@ -196,6 +283,10 @@ func touch(groups []pinnedGroup) (sum byte) {
 	}
 	for i := range groups {
 		g := &groups[i]
+		if g.sheet != nil {
+			sum += byte(g.sheet.tail)
+			continue
+		}
 		read(g.labels)
 		read(g.settled)
 		read(g.log)
@@ -210,7 +301,7 @@ func touch(groups []pinnedGroup) (sum byte) {
 	}
 	for i := range groups {
 		runs := groups[i].runs
-		for j := max(len(runs)-2, 0); j < len(runs); j++ {
+		for j := max(len(runs)-2, 0); j < len(runs) && groups[i].sheet == nil; j++ {
 			read(runs[j].data)
 		}
 	}
@@ -231,7 +322,7 @@ func (p *Pinned) pay() error {
 }
 
 func (p *Pinned) bytes() int64 {
-	return 8*int64(cap(p.families)) + int64(cap(p.groups))*pinnedGroupBytes + int64(cap(p.records))*pinnedRecordBytes
+	return 8*int64(cap(p.families)) + int64(cap(p.groups))*pinnedGroupBytes + int64(cap(p.records))*pinnedRecordBytes + int64(sizeOf(p.views)+sizeOf(p.sheetRows))
 }
 
 // Release gives back p's memory.
@@ -243,7 +334,8 @@ func (p *Pinned) Release() {
 		clear(p.groups)
 		clear(p.records)
 		clear(p.families)
-		*p = Pinned{families: p.families[:0], groups: p.groups[:0], records: p.records[:0]}
+		clear(p.views)
+		*p = Pinned{families: p.families[:0], groups: p.groups[:0], records: p.records[:0], views: p.views[:0], sheetRows: p.sheetRows[:0]}
 		idlePinned.Put(p)
 	}
 }

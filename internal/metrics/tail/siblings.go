@@ -12,15 +12,11 @@ type siblings struct {
 	once, twice []uint64 // a bit for each key, or for a few
 }
 
-// find looks at the family of the first of some groups.
+// find looks at the groups of a family.
 func (s *siblings) find(groups []pinnedGroup) {
 	s.of = groups[0].family
 	count := 0
 	for i := range groups {
-		if groups[i].family != s.of {
-			groups = groups[:i]
-			break
-		}
 		count += len(groups[i].ids)
 	}
 	words := 1 << bits.Len(uint(count))

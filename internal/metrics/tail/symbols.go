@@ -19,6 +19,8 @@ type symbols struct {
 	last []uint32
 	// stranded says that some pair makes a series a strand.
 	stranded bool
+	// paired says that some source names a replica.
+	paired bool
 }
 
 // pairList is the part of symbols that a scan needs. A copy stays valid.
@@ -99,6 +101,7 @@ func (s *symbols) intern(p series.Pair) uint32 {
 	}
 	s.byHash[hash] = uint32(len(s.ends))
 	s.stranded = s.stranded || p.IsSource() || p.IsReplica()
+	s.paired = s.paired || p.NamesReplica()
 	label := s.findLabel(p)
 	if int(label) == len(s.firsts) && label != otherLabels {
 		s.firsts = append(s.firsts, uint32(len(s.ends)))

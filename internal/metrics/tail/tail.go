@@ -10,6 +10,8 @@
 // The runs are a cache of the blocks, in the same encoding. They hold every point that was
 // added or loaded from a known time onwards, but for gaps where points were too far ahead or
 // too many to be worth keeping.
+//
+// A group that is often asked for also has a sheet, which is a decoded copy of its last minutes.
 package tail
 
 import (
@@ -35,6 +37,8 @@ type Tail struct {
 	dropped  atomic.Int64
 	gaps     gaps
 	arrivals arrivals
+	sheets   *Sheets
+	number   uint64 // among the tails that share those
 
 	mu      sync.RWMutex // taken after a service's
 	tenants map[string]map[string]*service
@@ -65,8 +69,9 @@ type service struct {
 }
 
 // New returns an empty tail for the keys in r. now is in Unix milliseconds, and decides only what is cached.
-func New(r keys.Range, now func() int64) *Tail {
+func New(r keys.Range, now func() int64, sheets *Sheets) *Tail {
 	t := &Tail{keys: r, now: now, tenants: map[string]map[string]*service{}, named: names{}}
+	t.sheets, t.number = sheets, sheets.tails.Add(1)
 	t.dropped.Store(math.MinInt64)
 	t.arrivals.watched = map[metricHash]*watch{}
 	return t
@@ -202,7 +207,7 @@ func (t *Tail) family(s *service, stream series.Stream, name []byte) *family {
 func (s *service) add(f *family, commit signal.Ref, c *chunk.Cursor, r keys.Range) (oldest int64, err error) {
 	oldest = math.MaxInt64
 	var log logWriter
-	at := nowhere
+	at, points := nowhere, 0
 	for c.Next() {
 		if !r.Contains(series.Key(s.keys, c.ID)) {
 			continue
@@ -211,10 +216,16 @@ func (s *service) add(f *family, commit signal.Ref, c *chunk.Cursor, r keys.Rang
 		if at == nowhere {
 			at = s.create(f, c.StrandID(), c.Pairs())
 		}
+		g := f.groups[at.group()]
 		for t, value := c.Point(); value != nil; t, value = c.Point() {
-			s.bytes += log.append(f.groups[at.group()], commit, t, at.slot(), value)
+			s.bytes += log.append(g, commit, t, at.slot(), value)
+			if g.sheet != nil && !g.sheet.add(commit, at.slot(), t, value) {
+				g.sheet = nil
+			}
+			points++
 			oldest = min(oldest, t)
 		}
 	}
+	f.spend(points)
 	return oldest, c.Err()
 }

@@ -27,6 +27,7 @@ const (
 func (t *Tail) Trim(ctx context.Context, fate func(signal.Ref) signal.Fate) {
 	t.sweep(ctx, fate, t.Horizon(), sealAfter, aheadSpan)
 	t.trimArrivals(fate)
+	t.trimSheets(ctx, fate)
 }
 
 // Horizon returns the time before which points are not worth caching.
