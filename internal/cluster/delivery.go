@@ -86,11 +86,9 @@ func (c *Cluster) serveSettle(_ context.Context, r *wire.Reader, reply func([]by
 	return reply(appendFrame(nil, new(calls.Empty), nil))
 }
 
-func (d deliveries) Fetch(ctx context.Context, from commit.Writer, req delivery.Request) (delivery.Fetched, error) {
-	in := &calls.Fetch{Commit: commitMessage(req.Outline.ID), Outline: req.Outline.Entries, Want: rangeMessages(req.Want), RowsOnly: req.RowsOnly}
-	var out calls.Fetched
-	rows, err := d.invoke(ctx, from, methodFetch, in, nil, &out)
-	return delivery.Fetched{Rows: rows, Entries: out.Entries}, err
+func (d deliveries) Fetch(ctx context.Context, from commit.Writer, req delivery.Request) (segment.Slice, error) {
+	in := &calls.Fetch{Commit: commitMessage(req.Outline.ID), Outline: req.Outline.Entries, Want: rangeMessages(req.Want)}
+	return d.invoke(ctx, from, methodFetch, in, nil, new(calls.Empty))
 }
 
 func (c *Cluster) serveFetch(ctx context.Context, r *wire.Reader, reply func([]byte) error) error {
@@ -102,9 +100,9 @@ func (c *Cluster) serveFetch(ctx context.Context, r *wire.Reader, reply func([]b
 	if err != nil {
 		return err
 	}
-	req := delivery.Request{Outline: commit.Record{ID: commitOf(in.Commit), Entries: in.Outline}, Want: want, RowsOnly: in.RowsOnly}
-	return c.Courier.Serve(ctx, req, func(got delivery.Fetched) error {
-		return reply(appendFrame(nil, &calls.Fetched{Entries: got.Entries}, &got.Rows))
+	req := delivery.Request{Outline: commit.Record{ID: commitOf(in.Commit), Entries: in.Outline}, Want: want}
+	return c.Courier.Serve(ctx, req, func(rows segment.Slice) error {
+		return reply(appendFrame(nil, new(calls.Empty), &rows))
 	})
 }
 

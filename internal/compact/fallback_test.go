@@ -50,7 +50,7 @@ func withIngester(t *testing.T, test func(t *testing.T, in *ingester)) {
 		signals[compacttest.Kind] = poisonedFlush{signals[compacttest.Kind]}
 		scheduler := sched.New(sched.Config{Cores: 2, Memory: 1 << 30, Lateness: func() time.Duration { return time.Duration(in.lateness.Load()) }})
 		log := slog.New(slog.DiscardHandler)
-		backlog := shard.NewBacklog(scheduler.Context(t.Context()), a.Client, a.Catalog, log)
+		backlog := shard.NewBacklog(scheduler.Context(t.Context()), a.Client, a.Catalog, log, nil)
 		f := &compact.Fallback{
 			Node: ingesterID, Catalog: a.Catalog, Proposer: compact.NewProposer(a.Lanes, a.Client, a.Catalog, signals, nil),
 			Read: func(ctx context.Context, cp *catalog.Checkpoint, shards [signal.Kinds][]catalog.Shard, maxBytes int64) (compact.Batch, error) {

@@ -14,6 +14,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
 	"pail/internal/health"
@@ -31,7 +32,7 @@ type Peers interface {
 	// Settle says that a lane's commits up to one have happened, and that their owners have them.
 	Settle(ctx context.Context, to commit.Writer, id commit.ID)
 	// Fetch calls Courier.Serve.
-	Fetch(ctx context.Context, from commit.Writer, req Request) (Fetched, error)
+	Fetch(ctx context.Context, from commit.Writer, req Request) (segment.Slice, error)
 }
 
 // Announcement tells of a record that is being put.
@@ -46,27 +47,21 @@ type Request struct {
 	// Outline has no entries unless the commit is new. Its record is then read.
 	Outline commit.Record
 	Want    segment.Ranges
-	// RowsOnly means that the caller cannot read the bucket, so the record would not help it.
-	RowsOnly bool
-}
-
-// Fetched is rows of a commit, or else the entries of its record, by which to read them from the bucket.
-type Fetched struct {
-	Rows    segment.Slice
-	Entries [][]byte
 }
 
 // Config is what a Courier needs.
 type Config struct {
-	Self   catalog.Member
-	Roster func() *catalog.Roster
-	Peers  Peers
-	Health *health.Detector
-	Client *bucket.Client
+	Self       catalog.Member
+	Roster     func() *catalog.Roster
+	Checkpoint func() *catalog.Checkpoint
+	Peers      Peers
+	Health     *health.Detector
+	Client     *bucket.Client
 	// KeepBytes bounds the commits that this node keeps for others.
 	KeepBytes int64
 	// Behind is given the tenants because of which most query nodes are behind with a commit of this node.
-	Behind func(tenants []string)
+	Behind     func(tenants []string)
+	Registerer prometheus.Registerer
 }
 
 // Courier is one node's part in delivery: as a flusher, as a reader, and as an owner of keys.
@@ -78,6 +73,7 @@ type Courier struct {
 	segments  *segments
 	shortcuts allowance
 	bypasses  *semaphore.Weighted // each weighs as much as there are query nodes
+	bypassed  prometheus.Counter
 	// A second attempt at either costs a request to the bucket, so they have at least as long as a ping.
 	newFetches, oldFetches *health.Kind
 }
@@ -87,8 +83,9 @@ func New(life context.Context, cfg Config) *Courier {
 	return &Courier{
 		Config: cfg, life: life,
 		announced:  announcements{last: map[commit.LaneID]chan struct{}{}},
-		segments:   newSegments(life, cfg.Client, cfg.KeepBytes),
+		segments:   newSegments(life, cfg.Client, cfg.KeepBytes, cfg.Registerer),
 		bypasses:   semaphore.NewWeighted(bypassesAtOnce),
+		bypassed:   segment.ReadCounter(cfg.Registerer, "bypass"),
 		newFetches: cfg.Health.Kind("fetch_new", health.SuspectAfter).OnlyAlive(),
 		oldFetches: cfg.Health.Kind("fetch_old", health.SuspectAfter).OnlyAlive(),
 	}

@@ -17,7 +17,7 @@ const (
 	// sourcesPerFetch is how many nodes are asked for a commit before the caller turns to the bucket.
 	sourcesPerFetch = 2
 	// bypassesAtOnce is how many commits the query nodes together may be reading without their readers, though each may read one.
-	// Readers are mostly late because the store is short of bandwidth, and a node's scattered keys cost nearly the whole segment.
+	// Readers are mostly late because the store is short of bandwidth, and a node's scattered keys cost several times their bytes.
 	// If every node then read all that it lacked, the readers would stay late for good.
 	bypassesAtOnce = 128
 	// A node may fetch one byte from other zones for each shortcutShare that come through the bucket, and save up shortcutBurst.
@@ -30,36 +30,22 @@ var (
 	errNoShortcut = errors.New("the flusher is not worth asking")
 )
 
-// Fetch returns the rows that a commit has of some keys. This zone's readers have them, or say where they are in the bucket.
-// It is urgent if a replica that has loaded lacks them.
-func (c *Courier) Fetch(ctx context.Context, id commit.ID, want segment.Ranges, urgent bool) (segment.Slice, error) {
-	got, err := c.fetchOld(ctx, id, want, urgent, c.Client.ReadsOverdue())
-	if err != nil || len(got.Entries) == 0 {
-		return got.Rows, err
-	}
-	rows, err := c.readOwn(ctx, commit.Record{ID: id, Entries: got.Entries}, want)
-	if errors.Is(err, errReadsHang) {
-		got, err = c.fetchOld(ctx, id, want, urgent, true)
-		rows = got.Rows
-	}
-	return rows, err
-}
-
 // patience is how long the readers have before a node tries the bucket too. A scan may have waited for the announced fetch already, and must have time left.
 // But while the store has a long queue the readers wait in it too, and to read for itself a node would only lengthen it.
 func (c *Courier) patience() time.Duration {
 	return max(health.DeadAfter/2, 2*c.oldFetches.Late(), 2*c.Client.QueueTime())
 }
 
-// fetchOld asks the readers. If they fail or are late it bypasses them, and takes whichever answer comes first.
-func (c *Courier) fetchOld(ctx context.Context, id commit.ID, want segment.Ranges, urgent, rowsOnly bool) (Fetched, error) {
+// Fetch returns the rows that a commit has of some keys. It is urgent if a replica that has loaded lacks them.
+// It asks this zone's readers. If they fail or are late it bypasses them, and takes whichever answer comes first.
+func (c *Courier) Fetch(ctx context.Context, id commit.ID, want segment.Ranges, urgent bool) (segment.Slice, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var got Fetched
+	var got segment.Slice
 	var failure error
 	asked := make(chan struct{})
 	round.Go(func() (err error) {
-		got, err = c.askReaders(ctx, Request{Outline: commit.Record{ID: id}, Want: want, RowsOnly: rowsOnly}, urgent)
+		got, err = c.askReaders(ctx, Request{Outline: commit.Record{ID: id}, Want: want}, urgent)
 		return err
 	}, func(err error) {
 		if failure = err; err == nil {
@@ -74,13 +60,13 @@ func (c *Courier) fetchOld(ctx context.Context, id commit.ID, want segment.Range
 	if <-asked; failure == nil {
 		return got, nil
 	}
-	return Fetched{Rows: rows}, err
+	return rows, err
 }
 
 // askReaders waits for the one reader that all nodes agree on until that fails or is dead, unless it is urgent. While many
 // load, all are slow and each suspects others. If each went on to its next reader, those would read the whole commit too.
-func (c *Courier) askReaders(ctx context.Context, req Request, urgent bool) (Fetched, error) {
-	useless := func(w commit.Writer) bool { return req.RowsOnly && w.Node == c.Self.Node }
+func (c *Courier) askReaders(ctx context.Context, req Request, urgent bool) (segment.Slice, error) {
+	useless := func(w commit.Writer) bool { return w.Node == c.Self.Node && c.Client.ReadsOverdue() }
 	if first := c.firstReaders(req.Outline.ID, 1, health.Suspect); !urgent && len(first) > 0 && !useless(first[0]) {
 		if got, err := c.Peers.Fetch(ctx, first[0], req); err == nil || ctx.Err() != nil {
 			return got, err
@@ -96,54 +82,38 @@ func (c *Courier) bypass(ctx context.Context, id commit.ID, want segment.Ranges)
 		return segment.Slice{}, err
 	}
 	defer c.bypasses.Release(weight)
-	record, err := c.segments.readRecord(id)(ctx)
+	entries, err := readEntries(ctx, c.Client, id)
 	if err != nil {
 		return segment.Slice{}, err
 	}
-	return segment.Read(ctx, c.Client, commit.Record{ID: id, Entries: record.Entries}, want)
-}
-
-// readOwn reads some keys from the bucket, and gives up if this node's reads seem to hang.
-func (c *Courier) readOwn(ctx context.Context, record commit.Record, want segment.Ranges) (segment.Slice, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() {
-		for round.Sleep(ctx, c.patience()) {
-			if c.Client.ReadsOverdue() {
-				cancel(errReadsHang)
-			}
-		}
-	}()
-	rows, err := segment.Read(ctx, c.Client, record, want)
-	if err != nil && ctx.Err() != nil {
-		err = context.Cause(ctx)
-	}
-	return rows, err
+	record := commit.Record{ID: id, Entries: entries}
+	c.bypassed.Add(float64(segment.Size(record, want)))
+	return segment.Read(ctx, c.Client, record, want)
 }
 
 // fetch gives up as soon as no source is alive, since the scans that wait for the commit can get it in no other way meanwhile.
-func (c *Courier) fetch(ctx context.Context, kind *health.Kind, sources []commit.Writer, req Request) (Fetched, error) {
+func (c *Courier) fetch(ctx context.Context, kind *health.Kind, sources []commit.Writer, req Request) (segment.Slice, error) {
 	sources = sources[:min(len(sources), sourcesPerFetch)]
-	return health.Ask(ctx, kind, sources, func(ctx context.Context, from commit.Writer) (Fetched, error) {
+	return health.Ask(ctx, kind, sources, func(ctx context.Context, from commit.Writer) (segment.Slice, error) {
 		return c.Peers.Fetch(ctx, from, req)
 	})
 }
 
 // Serve answers another node's fetch. The rows count against this node's memory until reply returns.
-func (c *Courier) Serve(ctx context.Context, req Request, reply func(Fetched) error) (err error) {
-	var got Fetched
+func (c *Courier) Serve(ctx context.Context, req Request, reply func(segment.Slice) error) (err error) {
+	var got segment.Slice
 	switch {
 	case !c.Self.Query:
 		got, err = c.segments.getKept(ctx, req.Outline.ID, req.Want)
 	case len(req.Outline.Entries) > 0:
 		got, err = c.segments.getNew(ctx, req.Outline, req.Want)
 	default:
-		got, err = c.segments.getOld(ctx, req.Outline.ID, req.Want, len(c.queryNodes().all), req.RowsOnly)
+		got, err = c.segments.getOld(ctx, req.Outline.ID, req.Want, func() segment.Ranges { return c.ahead(req.Outline.ID, req.Want) })
 	}
 	if err != nil {
 		return err
 	}
-	release, err := c.segments.payForReply(int64(got.Rows.EncodedSize()))
+	release, err := c.segments.payForReply(int64(got.EncodedSize()))
 	if err != nil {
 		return err
 	}
@@ -166,7 +136,7 @@ func (a Source) request(want segment.Ranges) Request { return Request{Outline: a
 func (a Source) Fetch(ctx context.Context, want segment.Ranges) (segment.Slice, error) {
 	ctx, cancel := context.WithTimeout(ctx, health.DeadAfter)
 	defer cancel()
-	got, err := Fetched{}, errFarFlusher
+	got, err := segment.Slice{}, errFarFlusher
 	if a.Zone == a.c.Self.Zone { // while the flusher is alive, a reader would only add a read of the bucket
 		got, err = a.c.fetch(ctx, a.c.newFetches, []commit.Writer{a.Flusher}, a.request(want))
 	}
@@ -174,9 +144,9 @@ func (a Source) Fetch(ctx context.Context, want segment.Ranges) (segment.Slice, 
 		got, err = a.c.fetch(ctx, a.c.newFetches, a.c.readers(a.Outline.ID), a.request(want))
 	}
 	if a.Zone != a.c.Self.Zone {
-		a.c.shortcuts.add(int64(got.Rows.EncodedSize()) / shortcutShare)
+		a.c.shortcuts.add(int64(got.EncodedSize()) / shortcutShare)
 	}
-	return got.Rows, err
+	return got, err
 }
 
 // Shortcut asks a flusher in another zone, while this node's allowance lasts.
@@ -185,8 +155,8 @@ func (a Source) Shortcut(ctx context.Context, want segment.Ranges) (segment.Slic
 		return segment.Slice{}, errNoShortcut
 	}
 	got, err := a.c.Peers.Fetch(ctx, a.Flusher, a.request(want))
-	a.c.shortcuts.add(-int64(got.Rows.EncodedSize()))
-	return got.Rows, err
+	a.c.shortcuts.add(-int64(got.EncodedSize()))
+	return got, err
 }
 
 // allowance is how many bytes this node may still fetch from other zones, less shortcutBurst.

@@ -52,12 +52,12 @@ type zone struct {
 	wary bool
 }
 
-func (z *zone) Fetch(ctx context.Context, from commit.Writer, req Request) (got Fetched, err error) {
+func (z *zone) Fetch(ctx context.Context, from commit.Writer, req Request) (got segment.Slice, err error) {
 	if z.mute {
 		<-ctx.Done()
 		return got, ctx.Err()
 	}
-	err = z.nodes[from.Node].Serve(ctx, req, func(f Fetched) error {
+	err = z.nodes[from.Node].Serve(ctx, req, func(f segment.Slice) error {
 		got = f
 		return nil
 	})
@@ -92,7 +92,8 @@ func (z *zone) load(t *testing.T, nodes int) float64 {
 		t.Cleanup(client.Close)
 		z.nodes[id] = New(ctx, Config{
 			Self: self, Roster: func() *catalog.Roster { return roster }, Peers: z,
-			Health: health.NewDetector(id, nil, nil), Client: client,
+			Checkpoint: func() *catalog.Checkpoint { return catalog.First(1) },
+			Health:     health.NewDetector(id, nil, nil), Client: client,
 		})
 	}
 

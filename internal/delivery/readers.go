@@ -8,13 +8,15 @@ import (
 	"pail/internal/health"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
+	"pail/internal/store/segment"
 )
 
 // queryNodes are those of one roster, in order. Every commit needs them, and most members are ingesters.
 type queryNodes struct {
-	roster *catalog.Roster
-	all    []commit.Writer
-	near   []*catalog.Member // in this node's zone
+	roster  *catalog.Roster
+	all     []commit.Writer
+	near    []*catalog.Member // in this node's zone
+	loading segment.Ranges    // what those must load from the bucket
 }
 
 func (c *Courier) queryNodes() *queryNodes {
@@ -22,7 +24,7 @@ func (c *Courier) queryNodes() *queryNodes {
 	if known := c.known.Load(); known != nil && known.roster == roster {
 		return known
 	}
-	nodes := &queryNodes{roster: roster}
+	nodes := &queryNodes{roster: roster, loading: loadingIn(roster, c.Self.Zone)}
 	for _, m := range roster.With(c.Self) {
 		if m.Query {
 			nodes.all = append(nodes.all, m.Writer)

@@ -3,9 +3,12 @@ package delivery
 import (
 	"context"
 	"errors"
+	"math/big"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
 	"pail/internal/base/refusal"
@@ -21,8 +24,6 @@ const (
 	keepNew = 4 * time.Second
 	// keepOld is that for an old commit. Nodes that start together ask for one many seconds apart.
 	keepOld = time.Minute
-	// ownShares is how many even shares of an old commit a node may read from the bucket by itself.
-	ownShares = 4
 )
 
 var (
@@ -31,12 +32,7 @@ var (
 	errManyUnsent = refusal.Busy.Errorf("this node has no memory for more replies until those under way are taken")
 )
 
-// segments is the commits that this node has for its zone.
-//
-// Of a new commit, every owner wants a part, so all of it is read. Of an old one the record is read, and
-// given to each node that asks, which then reads its own keys from the bucket. But a segment is read in whole
-// sections, so the nodes' parts of a small one overlap. That is read here instead, whole and only once.
-// So however many nodes load a commit, they read its bytes at most ownShares times, and each zone once more.
+// segments is the commits that this node has for its zone. Of a new commit every owner wants a part, so all of it is read. For the others, see getOld.
 type segments struct {
 	life   context.Context
 	client *bucket.Client
@@ -46,6 +42,8 @@ type segments struct {
 	account  *sched.Account
 	replies  *sched.Account // the copies that are on their way to other nodes
 
+	newBytes, oldBytes prometheus.Counter
+
 	mu               sync.Mutex
 	fresh, old, told shelf // the rows of new commits and of old ones, and the records of the old
 }
@@ -53,21 +51,25 @@ type segments struct {
 // shelf holds the reads of one kind, from their start until they are evicted.
 type shelf struct {
 	keep  time.Duration
-	reads map[commit.ID]*read
+	reads map[commit.ID][]*read
 	kept  []*read // those that have ended, the oldest first
 	bytes int64
 }
 
-// read is the rows of one commit, or its record.
+// read is the rows of a new commit, one run of an old commit, or its record.
 type read struct {
-	Fetched
-	id    commit.ID
-	done  chan struct{}
-	ended time.Time
-	err   error
-	// shared, of a record, means that its segments have been read for the zone.
-	shared bool
-	// askers is how many wait for the rows.
+	id  commit.ID
+	run segment.Run
+
+	done    chan struct{}
+	ended   time.Time
+	rows    segment.Slice
+	entries [][]byte
+	err     error
+
+	// begun, of a record, has a bit for each section that has been read, though it may have been evicted since.
+	begun big.Int
+	// askers is how many wait for a run.
 	askers int
 	stop   context.CancelFunc
 }
@@ -82,28 +84,29 @@ func (r *read) wait(ctx context.Context) error {
 }
 
 // part waits for the rows, and returns those of some keys.
-func (r *read) part(ctx context.Context, want segment.Ranges) (got Fetched, err error) {
+func (r *read) part(ctx context.Context, want segment.Ranges) (rows segment.Slice, err error) {
 	if err = r.wait(ctx); err == nil {
-		got.Rows.Append(r.Rows, want)
+		rows.Append(r.rows, want)
 	}
-	return got, err
+	return rows, err
 }
 
 func (r *read) size() int64 {
 	const books = 400
-	size := books + r.Rows.EncodedSize()
-	for _, entry := range r.Entries {
+	size := books + r.rows.EncodedSize()
+	for _, entry := range r.entries {
 		size += len(entry)
 	}
 	return int64(size)
 }
 
-func newSegments(life context.Context, client *bucket.Client, maxBytes int64) *segments {
+func newSegments(life context.Context, client *bucket.Client, maxBytes int64, registerer prometheus.Registerer) *segments {
 	maxBytes = max(maxBytes, 16<<20)
-	newShelf := func(keep time.Duration) shelf { return shelf{keep: keep, reads: map[commit.ID]*read{}} }
+	newShelf := func(keep time.Duration) shelf { return shelf{keep: keep, reads: map[commit.ID][]*read{}} }
 	return &segments{
 		life: life, client: client, maxBytes: maxBytes, reading: semaphore.NewWeighted(maxBytes),
 		account: sched.From(life).Account("segments"), replies: sched.From(life).Account("replies"),
+		newBytes: segment.ReadCounter(registerer, "new"), oldBytes: segment.ReadCounter(registerer, "old"),
 		fresh: newShelf(keepNew), old: newShelf(keepOld), told: newShelf(keepOld),
 	}
 }
@@ -112,87 +115,31 @@ func newSegments(life context.Context, client *bucket.Client, maxBytes int64) *s
 func (s *segments) keep(id commit.ID, rows segment.Slice) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	r := &read{id: id, done: make(chan struct{})}
-	s.fresh.reads[id] = r
-	s.end(&s.fresh, r, Fetched{Rows: rows}, nil)
+	r := &read{id: id, done: make(chan struct{}), rows: rows}
+	s.fresh.reads[id] = []*read{r}
+	s.end(&s.fresh, r, nil)
 }
 
 // getKept returns the rows that a commit has of some keys, unless that takes a read from the bucket.
-func (s *segments) getKept(ctx context.Context, id commit.ID, want segment.Ranges) (Fetched, error) {
+func (s *segments) getKept(ctx context.Context, id commit.ID, want segment.Ranges) (segment.Slice, error) {
 	s.mu.Lock()
-	r := s.rowsOf(id)
+	r := s.fresh.first(id)
 	s.mu.Unlock()
 	if r == nil {
-		return Fetched{}, errNotKept
+		return segment.Slice{}, errNotKept
 	}
 	return r.part(ctx, want)
 }
 
 // getNew returns the rows that an announced commit has of some keys.
-func (s *segments) getNew(ctx context.Context, outline commit.Record, want segment.Ranges) (Fetched, error) {
+func (s *segments) getNew(ctx context.Context, outline commit.Record, want segment.Ranges) (segment.Slice, error) {
 	s.mu.Lock()
-	r := s.rowsOf(outline.ID)
+	r := s.fresh.first(outline.ID)
 	if r == nil {
-		r = s.begin(&s.fresh, outline.ID, s.readRows(outline))
-	}
-	return s.ask(ctx, r, want)
-}
-
-// getOld returns the rows that a commit has of some keys, or unless rowsOnly perhaps its record. So many nodes may be asking.
-func (s *segments) getOld(ctx context.Context, id commit.ID, want segment.Ranges, nodes int, rowsOnly bool) (Fetched, error) {
-	s.mu.Lock()
-	rows, told := s.rowsOf(id), s.told.reads[id]
-	if rows == nil && told == nil {
-		told = s.begin(&s.told, id, s.readRecord(id))
-	}
-	if rows != nil {
-		return s.ask(ctx, rows, want)
+		r = s.begin(&s.fresh, &read{id: outline.ID, entries: outline.Entries}, s.readWhole)
 	}
 	s.mu.Unlock()
-	if err := told.wait(ctx); err != nil {
-		return Fetched{}, err
-	}
-
-	record := commit.Record{ID: id, Entries: told.Entries}
-	overlaps := segment.Size(record, want)*int64(nodes) > ownShares*segment.Size(record, segment.Everything)
-	s.mu.Lock()
-	if rows = s.rowsOf(id); rows == nil && (rowsOnly || overlaps && !told.shared) {
-		told.shared = true
-		rows = s.begin(&s.old, id, s.readRows(record))
-	}
-	if rows != nil {
-		return s.ask(ctx, rows, want)
-	}
-	s.mu.Unlock()
-	return told.Fetched, nil
-}
-
-// ask unlocks s.mu, and waits for a part of some rows. The read of an old commit stops when its last asker
-// leaves, who has them from elsewhere by then. Nothing else would bound such reads while the store is slow.
-func (s *segments) ask(ctx context.Context, r *read, want segment.Ranges) (Fetched, error) {
-	r.askers++
-	s.mu.Unlock()
-	defer func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if r.askers--; r.askers > 0 || !r.ended.IsZero() || s.old.reads[r.id] != r {
-			return
-		}
-		r.stop()
-		s.old.forget(r)
-		if told := s.told.reads[r.id]; told != nil {
-			told.shared = false
-		}
-	}()
 	return r.part(ctx, want)
-}
-
-// rowsOf returns the read that has a commit's rows, or will, or nil. s.mu must be held.
-func (s *segments) rowsOf(id commit.ID) *read {
-	if r := s.fresh.reads[id]; r != nil {
-		return r
-	}
-	return s.old.reads[id]
 }
 
 // payForReply charges for a copy of some rows until release is called. Without room it refuses, and
@@ -208,55 +155,52 @@ func (s *segments) payForReply(bytes int64) (release func(), err error) {
 }
 
 // begin starts a read. It fails at once while the bucket seems out of reach. s.mu must be held.
-func (s *segments) begin(on *shelf, id commit.ID, get func(context.Context) (Fetched, error)) *read {
-	r := &read{id: id, done: make(chan struct{})}
+func (s *segments) begin(on *shelf, r *read, get func(context.Context, *read) error) *read {
+	r.done = make(chan struct{})
 	if s.client.ReadsHang() {
-		s.end(on, r, Fetched{}, errReadsHang)
+		s.end(on, r, errReadsHang)
 		return r
 	}
-	on.reads[id] = r
+	on.reads[r.id] = append(on.reads[r.id], r)
 	ctx, stop := context.WithCancel(bucket.WithLimit(s.life, bucket.JobLimit))
 	r.stop = stop
-	var got Fetched
-	round.Go(func() (err error) {
+	round.Go(func() error {
 		defer stop()
-		got, err = get(ctx)
-		return err
+		return get(ctx, r)
 	}, func(err error) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.end(on, r, got, err)
+		s.end(on, r, err)
 	})
 	return r
 }
 
-func (s *segments) readRecord(id commit.ID) func(context.Context) (Fetched, error) {
-	return func(ctx context.Context) (Fetched, error) {
-		record, err := commit.ReadSlot(ctx, s.client, id)
-		if err == nil && record.Fence {
-			err = bucket.ErrNotFound
-		}
-		return Fetched{Entries: record.Entries}, err
-	}
+func (s *segments) readWhole(ctx context.Context, r *read) error {
+	record := commit.Record{ID: r.id, Entries: r.entries}
+	bytes := segment.Size(record, segment.Everything)
+	return s.withRoom(ctx, bytes, func() (err error) {
+		s.newBytes.Add(float64(bytes))
+		r.rows, err = segment.Read(ctx, s.client, record, segment.Everything)
+		return err
+	})
 }
 
-func (s *segments) readRows(record commit.Record) func(context.Context) (Fetched, error) {
-	return func(ctx context.Context) (got Fetched, err error) {
-		bytes := min(segment.Size(record, segment.Everything), s.maxBytes)
-		if err := s.reading.Acquire(ctx, bytes); err != nil {
-			return got, err
-		}
-		defer s.reading.Release(bytes)
-		s.account.Add(bytes)
-		defer s.account.Add(-bytes)
-		got.Rows, err = segment.Read(ctx, s.client, record, segment.Everything)
-		return got, err
+// withRoom runs a read of so many bytes, once those under way leave room for it.
+func (s *segments) withRoom(ctx context.Context, bytes int64, get func() error) error {
+	bytes = min(bytes, s.maxBytes)
+	if err := s.reading.Acquire(ctx, bytes); err != nil {
+		return err
 	}
+	defer s.reading.Release(bytes)
+	s.account.Add(bytes)
+	defer s.account.Add(-bytes)
+	return get()
 }
 
 // end ends a read, and keeps it unless it has failed. s.mu must be held.
-func (s *segments) end(on *shelf, r *read, got Fetched, err error) {
-	r.Fetched, r.err, r.ended = got, err, time.Now()
+func (s *segments) end(on *shelf, r *read, err error) {
+	r.err = err
+	r.ended = time.Now()
 	close(r.done)
 	if err != nil {
 		on.forget(r)
@@ -268,8 +212,17 @@ func (s *segments) end(on *shelf, r *read, got Fetched, err error) {
 	s.evict()
 }
 
+// first returns a read of a commit, or nil.
+func (sh *shelf) first(id commit.ID) *read {
+	if reads := sh.reads[id]; len(reads) > 0 {
+		return reads[0]
+	}
+	return nil
+}
+
 func (sh *shelf) forget(r *read) {
-	if sh.reads[r.id] == r {
+	sh.reads[r.id] = slices.DeleteFunc(sh.reads[r.id], func(o *read) bool { return o == r })
+	if len(sh.reads[r.id]) == 0 {
 		delete(sh.reads, r.id)
 	}
 }

@@ -37,15 +37,17 @@ func (d *distant) Get(ctx context.Context, key string, opt bucket.GetOptions) (b
 	return d.Bucket.Get(ctx, key, opt)
 }
 
+func nothingAhead() segment.Ranges { return segment.Ranges{} }
+
 func TestAReaderJoinsRequestsAndRefusesOnlyWhileItsReadsHang(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx := t.Context()
 		store := &distant{Bucket: bucket.NewMemory()}
 		client := bucket.NewClient(store, bucket.ClientOptions{})
 		defer client.Close()
-		s := newSegments(ctx, client, 0)
+		s := newSegments(ctx, client, 0, nil)
 		get := func() error {
-			_, err := s.getOld(ctx, commit.ID{Lane: commit.LaneID(rand.Uint64())}, segment.Everything, 20, false)
+			_, err := s.getOld(ctx, commit.ID{Lane: commit.LaneID(rand.Uint64())}, segment.Everything, nothingAhead)
 			return err
 		}
 
@@ -53,7 +55,7 @@ func TestAReaderJoinsRequestsAndRefusesOnlyWhileItsReadsHang(t *testing.T) {
 		var owners sync.WaitGroup
 		for range 20 {
 			owners.Go(func() {
-				_, err := s.getOld(ctx, commit.ID{Lane: 1}, segment.Everything, 20, false)
+				_, err := s.getOld(ctx, commit.ID{Lane: 1}, segment.Everything, nothingAhead)
 				assert.ErrorIs(t, err, bucket.ErrNotFound)
 			})
 		}
@@ -76,14 +78,14 @@ func TestRepliesToFetchesStayWithinTheMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const memory, commitBytes = 64 << 20, 2 << 20
 		ctx := sched.New(sched.Config{Memory: memory}).Context(t.Context())
-		c := &Courier{segments: newSegments(ctx, nil, 0)}
+		c := &Courier{segments: newSegments(ctx, nil, 0, nil)}
 		record := commit.Record{ID: commit.ID{Lane: 1}}
 		c.segments.keep(record.ID, segment.Slice{{{Keys: keys.All, Data: make([]byte, commitBytes)}}})
 		request := Request{Outline: record, Want: segment.Everything}
 		var unsent atomic.Int64
 		fetch := func() error {
-			return c.Serve(ctx, request, func(reply Fetched) error {
-				unsent.Add(int64(reply.Rows.EncodedSize()))
+			return c.Serve(ctx, request, func(reply segment.Slice) error {
+				unsent.Add(int64(reply.EncodedSize()))
 				time.Sleep(time.Second)
 				return nil
 			})
@@ -104,15 +106,16 @@ func TestRepliesToFetchesStayWithinTheMemory(t *testing.T) {
 	})
 }
 
-// metered counts the bytes of segments that are read, and the gets of records.
+// metered counts the bytes and the gets of segments, and the gets of records.
 type metered struct {
 	bucket.Bucket
-	bytes, records atomic.Int64
+	bytes, gets, records atomic.Int64
 }
 
 func (m *metered) Get(ctx context.Context, key string, opt bucket.GetOptions) (bucket.Object, error) {
 	object, err := m.Bucket.Get(ctx, key, opt)
 	if strings.HasPrefix(key, segment.Folder) {
+		m.gets.Add(1)
 		m.bytes.Add(int64(len(object.Data)))
 	} else {
 		m.records.Add(1)
@@ -150,25 +153,21 @@ func loadOneCommit(t *testing.T, nodes, size int) {
 		require.NoError(t, err)
 	}
 
-	s := newSegments(ctx, client, 0)
+	s := newSegments(ctx, client, 0, nil)
 	for node := range nodes {
 		own := []keys.Range{{Lo: uint64(node * chunks / nodes), Hi: uint64((node+1)*chunks/nodes - 1)}}
 		want := segment.Ranges{own, own, own}
-		got, err := s.getOld(ctx, record.ID, want, nodes, false)
+		got, err := s.getOld(ctx, record.ID, want, nothingAhead)
 		require.NoError(t, err)
-		if len(got.Entries) > 0 {
-			got.Rows, err = segment.Read(ctx, client, commit.Record{ID: record.ID, Entries: got.Entries}, want)
-			require.NoError(t, err)
-		}
 		var expected segment.Slice
 		expected.Append(rows, want)
-		require.Equal(t, expected, got.Rows)
+		require.Equal(t, expected, got)
 		time.Sleep(10 * keepNew / time.Duration(nodes))
 		s.mu.Lock()
 		s.evict()
 		s.mu.Unlock()
 	}
-	assert.LessOrEqual(t, store.bytes.Load(), int64((ownShares+1)*len(object)))
+	assert.LessOrEqual(t, store.bytes.Load(), int64(len(object)))
 	assert.EqualValues(t, 1, store.records.Load())
 }
 
@@ -187,11 +186,11 @@ func TestAReaderStopsReadingAnOldCommitWhenItsLastAskerLeaves(t *testing.T) {
 		store.takes.Store(int64(get))
 		client := bucket.NewClient(store, bucket.ClientOptions{NoHedging: true})
 		defer client.Close()
-		s := newSegments(sched.New(sched.Config{Memory: 64 << 20}).Context(ctx), client, 0)
-		askFor := func(d time.Duration) (Fetched, error) {
+		s := newSegments(sched.New(sched.Config{Memory: 64 << 20}).Context(ctx), client, 0, nil)
+		askFor := func(d time.Duration) (segment.Slice, error) {
 			ctx, cancel := context.WithTimeout(ctx, d)
 			defer cancel()
-			return s.getOld(ctx, record.ID, segment.Everything, 20, false)
+			return s.getOld(ctx, record.ID, segment.Everything, nothingAhead)
 		}
 
 		_, err := askFor(get * 3 / 2)
@@ -202,7 +201,7 @@ func TestAReaderStopsReadingAnOldCommitWhenItsLastAskerLeaves(t *testing.T) {
 		go func() { _, _ = askFor(get / 2) }()
 		got, err := askFor(2 * get)
 		require.NoError(t, err)
-		require.Equal(t, rows, got.Rows, "it is shared again, and goes on while anyone waits")
+		require.Equal(t, rows, got, "it is shared again, and goes on while anyone waits")
 		require.EqualValues(t, 3, client.Requests().Get)
 	})
 }

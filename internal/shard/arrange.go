@@ -39,6 +39,7 @@ func (s *Server) arrange() {
 				continue
 			}
 			r := s.newReplica(cp, kind, shard.Keys)
+			r.placed = true
 			r.waiting.Store(s.shouldWait(r, parent))
 			s.list(r)
 			runs = append(runs, func() { s.run(r, parent) })
@@ -56,8 +57,9 @@ func (s *Server) putsOff(kind signal.Kind, span keys.Range) bool {
 
 // outlivesScansBy returns how long a replica that is not owned is kept after its last scan.
 // One whose shard has been split is probably hot, and may take a whole core to follow the commits.
+// One that was taken away before it had loaded would load beside its successor, for nothing.
 func (r *replica) outlivesScansBy(cp *catalog.Checkpoint) time.Duration {
-	if r.hasLoaded() && len(cp.ShardsIn(r.kind, r.keys)) > 1 {
+	if r.hasLoaded() && len(cp.ShardsIn(r.kind, r.keys)) > 1 || !r.hasLoaded() && r.placed {
 		return reviewEvery
 	}
 	return drainFor
@@ -122,6 +124,7 @@ func (s *Server) restart(cp *catalog.Checkpoint, old *replica) {
 	r := s.newReplica(cp, old.kind, old.keys)
 	r.scanned = time.Now()
 	r.waiting.Store(old.waiting.Load())
+	r.placed = old.placed
 	r.firstEpoch = old.firstEpoch
 	r.awaitedEpoch = old.awaitedEpoch
 	if cp.Retention.Version == old.newest().cp.Retention.Version {

@@ -12,9 +12,6 @@ import (
 // awaitFlushFor is how long a new replica waits for each flush. It asks for one, which takes a few seconds.
 const awaitFlushFor = 30 * time.Second
 
-// soundBacklog is the most epochs that compaction is behind while it keeps up.
-const soundBacklog = 25
-
 // Others are the replicas on other nodes.
 type Others interface {
 	// Served reports whether the reads of some keys go to one of them, and not to this node.
@@ -32,16 +29,8 @@ func (s *Server) FlushesCheaply(kind signal.Kind, span keys.Range) bool {
 
 // shouldWait reports whether a new replica should leave what it has missed to the next flush, which brings it in blocks for
 // nothing. That is so while another serves, unless it is no more than one round of fetches.
-//
-// A tail that caches can warm only after the flush, and would leave a lone replica with all the reads for that much longer.
-// But a longer backlog than is sound would be flushed about as soon as it was loaded.
 func (s *Server) shouldWait(r, parent *replica) bool {
 	if s.Others == nil || parent != nil && !parent.waiting.Load() {
-		return false
-	}
-	_, caches := r.tail.(signal.Warmer)
-	lone := len(s.Catalog.Roster().Replicas(r.kind, r.keys).Serving) == 1
-	if v := r.newest(); caches && lone && v.cp.Epoch-v.low <= soundBacklog {
 		return false
 	}
 	return s.Others.Served(r.kind, r.keys) && s.lacksMuch(r)

@@ -12,6 +12,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
 )
 
 // other is a replica on another node, which flushes only when the test does.
@@ -143,4 +144,31 @@ func TestASecondReplicaThatIsPutOffIsBegunWhenItsTurnComesOrTheFirstIsGone(t *te
 			g.sees(1, 2, 3)
 		})
 	}
+}
+
+func TestASecondReplicaThatCachesLoadsNothingWhileOneOtherServes(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		g.signal.caches = true
+		g.reader.Enrol(func(r *catalog.Roster) {
+			r.Shards[kind] = []catalog.Replicas{{Keys: keys.All, Serving: []commit.NodeID{7}}}
+		})
+		g.startBeside(longTail)
+		time.Sleep(5 * reviewEvery)
+		g.writer.Compact()
+		g.refresh()
+		require.Equal(t, []State{Serving}, g.states())
+		g.sees(upTo(longTail)...)
+		require.Zero(t, g.gets.records.Load())
+	})
+}
+
+func TestAReplicaThatIsTakenAwayBeforeItHasLoadedSoonStops(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		g.startBeside(longTail)
+		_, _, _, err := g.all()[0].pin(g.snapshot(), "a") // as a scan does
+		require.NoError(t, err)
+		g.unowned.Store(true)
+		time.Sleep(3 * reviewEvery)
+		require.Empty(t, g.states())
+	})
 }

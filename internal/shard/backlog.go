@@ -5,6 +5,8 @@ import (
 	"errors"
 	"log/slog"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"pail/internal/base/keys"
 	"pail/internal/sched"
 	"pail/internal/signal"
@@ -26,9 +28,9 @@ type Backlog struct {
 }
 
 // NewBacklog returns a Backlog whose memory counts against the scheduler of life.
-func NewBacklog(life context.Context, client *bucket.Client, cat *catalog.Catalog, log *slog.Logger) *Backlog {
+func NewBacklog(life context.Context, client *bucket.Client, cat *catalog.Catalog, log *slog.Logger, registerer prometheus.Registerer) *Backlog {
 	return &Backlog{
-		committed: committed{client: client, catalog: cat, log: log, onSwept: func() {}},
+		committed: committed{client: client, catalog: cat, log: log, onSwept: func() {}, read: segment.ReadCounter(registerer, "backlog")},
 		account:   sched.From(life).Account("tails"),
 	}
 }

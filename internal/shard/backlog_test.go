@@ -18,7 +18,7 @@ import (
 // flushInBatches flushes some shards from their watermarks, and returns the rows of each and how many batches that took.
 func (g *rig) flushInBatches(ctx context.Context, shards []catalog.Shard, maxBytes int64) (rows [][]int64, batches int) {
 	cp := g.reader.Refresh()
-	backlog := NewBacklog(ctx, g.reader.Client, g.reader.Catalog, g.config.Log)
+	backlog := NewBacklog(ctx, g.reader.Client, g.reader.Catalog, g.config.Log, nil)
 	shards = slices.Clone(shards)
 	rows = make([][]int64, len(shards))
 	for slices.ContainsFunc(shards, func(s catalog.Shard) bool { return s.Watermark < cp.Epoch }) {

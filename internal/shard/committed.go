@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/store/bucket"
@@ -23,6 +25,7 @@ type committed struct {
 	log     *slog.Logger
 	onSwept func() // called when a commit that was wanted turns out to be in blocks
 	damaged damagedRecords
+	read    prometheus.Counter // by readAll
 }
 
 // salvaged is what could be read of a commit, and holes for the rest.
@@ -36,6 +39,7 @@ type salvaged struct {
 // What is swept meanwhile may look like a hole, but a flush of that no longer starts at the watermark.
 func (c *committed) readAll(ctx context.Context, ids []commit.ID, want segment.Ranges, maxBytes int64, take func(salvaged) error) error {
 	salvage := func(ctx context.Context, rec recordOrHoles) (salvaged, error) {
+		c.read.Add(float64(segment.Size(rec.Record, want)))
 		rows, holes, err := segment.Salvage(ctx, c.client, rec.Record, want)
 		return salvaged{rec.ID, rows, append(holes, rec.holes...)}, err
 	}

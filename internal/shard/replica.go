@@ -43,6 +43,8 @@ type replica struct {
 	keys   keys.Range
 	tail   signal.Tail
 	memory *memory
+	// placed means that it was made because this node owned the shard, and not for a scan.
+	placed bool
 	// firstEpoch was the newest when this node began to hold the keys.
 	firstEpoch uint64
 	// awaitedEpoch is how far flushes must come, at most, before a waiting replica fetches what it lacks.

@@ -106,7 +106,7 @@ func TestHazard42TheReplicaThatServesDoesNotFlush(t *testing.T) {
 					s.until("the second is told to load", func() bool { return s.roster().Shards[0][0].Rank(second.ID()) > 0 })
 					time.Sleep(8 * time.Second) // in which it could have loaded all
 					require.Equal(s.t, []commit.NodeID{second.ID()}, s.roster().Shards[signal.Logs][0].Loading)
-					require.Contains(s.t, s.roster().Shards[signal.Metrics][0].Serving, second.ID(), "a cache does not wait beside a lone replica")
+					require.Equal(s.t, []commit.NodeID{second.ID()}, s.roster().Shards[signal.Metrics][0].Loading)
 
 					began := time.Now()
 					c.fault(server)

@@ -79,7 +79,7 @@ func (x Borrow_Which) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Borrow_Which.Descriptor instead.
 func (Borrow_Which) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{25, 0}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type Scanned_Outcome int32
@@ -152,7 +152,7 @@ func (x Scanned_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Scanned_Outcome.Descriptor instead.
 func (Scanned_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{31, 0}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type Empty struct {
@@ -1083,10 +1083,8 @@ type Fetch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Commit *Commit                `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
 	// As in Announce, if the commit is new. Otherwise its record is read.
-	Outline [][]byte `protobuf:"bytes,2,rep,name=outline,proto3" json:"outline,omitempty"`
-	Want    []*Range `protobuf:"bytes,3,rep,name=want,proto3" json:"want,omitempty"`
-	// The caller cannot read the bucket, so the record would not help it.
-	RowsOnly      bool `protobuf:"varint,4,opt,name=rows_only,json=rowsOnly,proto3" json:"rows_only,omitempty"`
+	Outline       [][]byte `protobuf:"bytes,2,rep,name=outline,proto3" json:"outline,omitempty"`
+	Want          []*Range `protobuf:"bytes,3,rep,name=want,proto3" json:"want,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1142,58 +1140,6 @@ func (x *Fetch) GetWant() []*Range {
 	return nil
 }
 
-func (x *Fetch) GetRowsOnly() bool {
-	if x != nil {
-		return x.RowsOnly
-	}
-	return false
-}
-
-type Fetched struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The entries of the commit's record, in place of rows, if the caller should read its keys from the bucket.
-	Entries       [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Fetched) Reset() {
-	*x = Fetched{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Fetched) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Fetched) ProtoMessage() {}
-
-func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
-func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *Fetched) GetEntries() [][]byte {
-	if x != nil {
-		return x.Entries
-	}
-	return nil
-}
-
 // Await says that a new replica waits for the flush that begins at a watermark.
 type Await struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1205,7 +1151,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1163,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1176,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Await) GetShards() []*Range {
@@ -1257,7 +1203,7 @@ type Awaited struct {
 
 func (x *Awaited) Reset() {
 	*x = Awaited{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1215,7 @@ func (x *Awaited) String() string {
 func (*Awaited) ProtoMessage() {}
 
 func (x *Awaited) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1228,7 @@ func (x *Awaited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Awaited.ProtoReflect.Descriptor instead.
 func (*Awaited) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Awaited) GetDeclined() bool {
@@ -1335,7 +1281,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1293,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1306,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -1535,7 +1481,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1493,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1506,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Replica) GetKeys() *Range {
@@ -1644,7 +1590,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1602,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1615,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Lead) GetRoster() []byte {
@@ -1718,7 +1664,7 @@ type PositionsWanted struct {
 
 func (x *PositionsWanted) Reset() {
 	*x = PositionsWanted{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1676,7 @@ func (x *PositionsWanted) String() string {
 func (*PositionsWanted) ProtoMessage() {}
 
 func (x *PositionsWanted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1689,7 @@ func (x *PositionsWanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsWanted.ProtoReflect.Descriptor instead.
 func (*PositionsWanted) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PositionsWanted) GetRebuilt() uint64 {
@@ -1764,7 +1710,7 @@ type Positions struct {
 
 func (x *Positions) Reset() {
 	*x = Positions{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[24]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1722,7 @@ func (x *Positions) String() string {
 func (*Positions) ProtoMessage() {}
 
 func (x *Positions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[24]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1735,7 @@ func (x *Positions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Positions.ProtoReflect.Descriptor instead.
 func (*Positions) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Positions) GetLanes() []byte {
@@ -1809,7 +1755,7 @@ type Borrow struct {
 
 func (x *Borrow) Reset() {
 	*x = Borrow{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[25]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1767,7 @@ func (x *Borrow) String() string {
 func (*Borrow) ProtoMessage() {}
 
 func (x *Borrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[25]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1780,7 @@ func (x *Borrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Borrow.ProtoReflect.Descriptor instead.
 func (*Borrow) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Borrow) GetWhich() Borrow_Which {
@@ -1855,7 +1801,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[26]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1813,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[26]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1826,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Proof) GetSnapshot() []byte {
@@ -1931,7 +1877,7 @@ type Vitals struct {
 
 func (x *Vitals) Reset() {
 	*x = Vitals{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[27]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +1889,7 @@ func (x *Vitals) String() string {
 func (*Vitals) ProtoMessage() {}
 
 func (x *Vitals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[27]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +1902,7 @@ func (x *Vitals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vitals.ProtoReflect.Descriptor instead.
 func (*Vitals) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Vitals) GetPuts() int64 {
@@ -2090,7 +2036,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[28]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2048,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[28]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2061,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Complaint) GetProblem() string {
@@ -2152,7 +2098,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[29]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2110,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[29]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2123,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Sender) GetTenant() string {
@@ -2236,7 +2182,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[30]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2194,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[30]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2207,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Scan) GetTenant() []byte {
@@ -2374,7 +2320,7 @@ type Scanned struct {
 
 func (x *Scanned) Reset() {
 	*x = Scanned{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[31]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2332,7 @@ func (x *Scanned) String() string {
 func (*Scanned) ProtoMessage() {}
 
 func (x *Scanned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[31]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2345,7 @@ func (x *Scanned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scanned.ProtoReflect.Descriptor instead.
 func (*Scanned) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Scanned) GetOutcome() Scanned_Outcome {
@@ -2518,14 +2464,11 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x06commit\x18\x01 \x01(\v2\x12.pail.calls.CommitR\x06commit\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\x91\x01\n" +
+	"generation\"t\n" +
 	"\x05Fetch\x12*\n" +
 	"\x06commit\x18\x01 \x01(\v2\x12.pail.calls.CommitR\x06commit\x12\x18\n" +
 	"\aoutline\x18\x02 \x03(\fR\aoutline\x12%\n" +
-	"\x04want\x18\x03 \x03(\v2\x11.pail.calls.RangeR\x04want\x12\x1b\n" +
-	"\trows_only\x18\x04 \x01(\bR\browsOnly\"#\n" +
-	"\aFetched\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"P\n" +
+	"\x04want\x18\x03 \x03(\v2\x11.pail.calls.RangeR\x04want\"P\n" +
 	"\x05Await\x12)\n" +
 	"\x06shards\x18\x01 \x03(\v2\x11.pail.calls.RangeR\x06shards\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\"%\n" +
@@ -2681,7 +2624,7 @@ func file_internal_cluster_calls_calls_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_calls_calls_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_calls_calls_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_cluster_calls_calls_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_cluster_calls_calls_proto_goTypes = []any{
 	(Borrow_Which)(0),       // 0: pail.calls.Borrow.Which
 	(Scanned_Outcome)(0),    // 1: pail.calls.Scanned.Outcome
@@ -2702,23 +2645,22 @@ var file_internal_cluster_calls_calls_proto_goTypes = []any{
 	(*Announced)(nil),       // 16: pail.calls.Announced
 	(*Settle)(nil),          // 17: pail.calls.Settle
 	(*Fetch)(nil),           // 18: pail.calls.Fetch
-	(*Fetched)(nil),         // 19: pail.calls.Fetched
-	(*Await)(nil),           // 20: pail.calls.Await
-	(*Awaited)(nil),         // 21: pail.calls.Awaited
-	(*Heartbeat)(nil),       // 22: pail.calls.Heartbeat
-	(*Replica)(nil),         // 23: pail.calls.Replica
-	(*Lead)(nil),            // 24: pail.calls.Lead
-	(*PositionsWanted)(nil), // 25: pail.calls.PositionsWanted
-	(*Positions)(nil),       // 26: pail.calls.Positions
-	(*Borrow)(nil),          // 27: pail.calls.Borrow
-	(*Proof)(nil),           // 28: pail.calls.Proof
-	(*Vitals)(nil),          // 29: pail.calls.Vitals
-	(*Complaint)(nil),       // 30: pail.calls.Complaint
-	(*Sender)(nil),          // 31: pail.calls.Sender
-	(*Scan)(nil),            // 32: pail.calls.Scan
-	(*Scanned)(nil),         // 33: pail.calls.Scanned
-	nil,                     // 34: pail.calls.Vitals.AcknowledgementsEntry
-	nil,                     // 35: pail.calls.Vitals.BucketPutsEntry
+	(*Await)(nil),           // 19: pail.calls.Await
+	(*Awaited)(nil),         // 20: pail.calls.Awaited
+	(*Heartbeat)(nil),       // 21: pail.calls.Heartbeat
+	(*Replica)(nil),         // 22: pail.calls.Replica
+	(*Lead)(nil),            // 23: pail.calls.Lead
+	(*PositionsWanted)(nil), // 24: pail.calls.PositionsWanted
+	(*Positions)(nil),       // 25: pail.calls.Positions
+	(*Borrow)(nil),          // 26: pail.calls.Borrow
+	(*Proof)(nil),           // 27: pail.calls.Proof
+	(*Vitals)(nil),          // 28: pail.calls.Vitals
+	(*Complaint)(nil),       // 29: pail.calls.Complaint
+	(*Sender)(nil),          // 30: pail.calls.Sender
+	(*Scan)(nil),            // 31: pail.calls.Scan
+	(*Scanned)(nil),         // 32: pail.calls.Scanned
+	nil,                     // 33: pail.calls.Vitals.AcknowledgementsEntry
+	nil,                     // 34: pail.calls.Vitals.BucketPutsEntry
 }
 var file_internal_cluster_calls_calls_proto_depIdxs = []int32{
 	4,  // 0: pail.calls.Taken.commit:type_name -> pail.calls.Commit
@@ -2731,13 +2673,13 @@ var file_internal_cluster_calls_calls_proto_depIdxs = []int32{
 	5,  // 7: pail.calls.Fetch.want:type_name -> pail.calls.Range
 	5,  // 8: pail.calls.Await.shards:type_name -> pail.calls.Range
 	3,  // 9: pail.calls.Heartbeat.node:type_name -> pail.calls.Node
-	23, // 10: pail.calls.Heartbeat.replicas:type_name -> pail.calls.Replica
+	22, // 10: pail.calls.Heartbeat.replicas:type_name -> pail.calls.Replica
 	5,  // 11: pail.calls.Replica.keys:type_name -> pail.calls.Range
 	0,  // 12: pail.calls.Borrow.which:type_name -> pail.calls.Borrow.Which
-	34, // 13: pail.calls.Vitals.acknowledgements:type_name -> pail.calls.Vitals.AcknowledgementsEntry
-	35, // 14: pail.calls.Vitals.bucket_puts:type_name -> pail.calls.Vitals.BucketPutsEntry
-	30, // 15: pail.calls.Vitals.complaints:type_name -> pail.calls.Complaint
-	31, // 16: pail.calls.Vitals.senders:type_name -> pail.calls.Sender
+	33, // 13: pail.calls.Vitals.acknowledgements:type_name -> pail.calls.Vitals.AcknowledgementsEntry
+	34, // 14: pail.calls.Vitals.bucket_puts:type_name -> pail.calls.Vitals.BucketPutsEntry
+	29, // 15: pail.calls.Vitals.complaints:type_name -> pail.calls.Complaint
+	30, // 16: pail.calls.Vitals.senders:type_name -> pail.calls.Sender
 	5,  // 17: pail.calls.Scan.keys:type_name -> pail.calls.Range
 	1,  // 18: pail.calls.Scanned.outcome:type_name -> pail.calls.Scanned.Outcome
 	19, // [19:19] is the sub-list for method output_type
@@ -2752,14 +2694,14 @@ func file_internal_cluster_calls_calls_proto_init() {
 	if File_internal_cluster_calls_calls_proto != nil {
 		return
 	}
-	file_internal_cluster_calls_calls_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_cluster_calls_calls_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_calls_calls_proto_rawDesc), len(file_internal_cluster_calls_calls_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,7 +59,7 @@ func TestWhatLiesBetweenDistantSectionsIsNotRead(t *testing.T) {
 		s[signal.Logs] = append(s[signal.Logs], signal.Chunk{Keys: keys.Range{Lo: key, Hi: key}, Data: make([]byte, sectionBytes)})
 	}
 	_, sections := Build(s)
-	runs := Index{0, sections}.runs(Ranges{signal.Logs: {{Lo: 1, Hi: 1}, {Lo: 5, Hi: 5}, {Lo: 90, Hi: 91}}})
+	runs := plan(commit.Record{}, []Index{{0, sections}}, Ranges{signal.Logs: {{Lo: 1, Hi: 1}, {Lo: 5, Hi: 5}, {Lo: 90, Hi: 91}}}.need)
 	require.Len(t, runs, 2)
 	require.Equal(t, sections[1:6], runs[0].sections)
 	require.Equal(t, sections[90:92], runs[1].sections)

@@ -12,13 +12,6 @@ import (
 	"pail/internal/store/commit"
 )
 
-const (
-	// maxGap is the most unwanted bytes that are read to save a request.
-	maxGap = 512 << 10
-	// maxRun is about what one request moves in the time that another takes to start.
-	maxRun = 2 << 20
-)
-
 // Indexes returns the index of each segment that a record names.
 func Indexes(rec commit.Record) ([]Index, error) {
 	indexes := make([]Index, len(rec.Entries))
@@ -34,10 +27,8 @@ func Indexes(rec commit.Record) ([]Index, error) {
 // Size returns how many bytes reading the wanted chunks of a commit takes.
 func Size(rec commit.Record, want Ranges) (bytes int64) {
 	indexes, _ := Indexes(rec) // reading them reports the damage
-	for _, x := range indexes {
-		for _, r := range x.runs(want) {
-			bytes += r.span.Length
-		}
+	for _, r := range plan(rec, indexes, want.need) {
+		bytes += r.Bytes()
 	}
 	return bytes
 }
@@ -61,14 +52,8 @@ func Salvage(ctx context.Context, c *bucket.Client, rec commit.Record, want Rang
 	if err != nil {
 		return s, nil, err
 	}
-	var runs []run
-	for _, x := range indexes {
-		for _, r := range x.runs(want) {
-			r.key = ID{rec.Lane, x.Number}.Key()
-			runs = append(runs, r)
-		}
-	}
-	parts, err := round.Map(ctx, runs, func(ctx context.Context, r run) (part, error) { return r.read(ctx, c, want) })
+	runs := plan(rec, indexes, want.need)
+	parts, err := round.Map(ctx, runs, func(ctx context.Context, r Run) (part, error) { return r.read(ctx, c, want) })
 	if err != nil {
 		return s, nil, err
 	}
@@ -85,39 +70,6 @@ func Salvage(ctx context.Context, c *bucket.Client, rec commit.Record, want Rang
 	return s, holes, nil
 }
 
-// run is some neighbouring sections, which one request reads.
-type run struct {
-	key      string
-	sections []Section
-	span     bucket.GetOptions
-	last     bool // it ends with the segment's last section
-}
-
-// runs returns the runs that hold the wanted sections. Each begins and ends with one.
-func (x Index) runs(want Ranges) (runs []run) {
-	offset := int64(len(header))
-	first := 0
-	for i, s := range x.Sections {
-		if want.Overlaps(s.Kind, s.Keys) {
-			if len(runs) == 0 || !runs[len(runs)-1].reaches(offset, s.Length) {
-				runs = append(runs, run{span: bucket.GetOptions{Offset: offset}})
-				first = i
-			}
-			r := &runs[len(runs)-1]
-			r.sections = x.Sections[first : i+1]
-			r.span.Length = offset + s.Length - r.span.Offset
-			r.last = i == len(x.Sections)-1
-		}
-		offset += s.Length
-	}
-	return runs
-}
-
-// reaches reports whether a later section is worth reading with the run.
-func (r run) reaches(offset, length int64) bool {
-	return offset-(r.span.Offset+r.span.Length) <= maxGap && offset+length-r.span.Offset <= maxRun
-}
-
 // part is what a run held of the wanted sections.
 type part struct {
 	chunks Slice
@@ -125,7 +77,7 @@ type part struct {
 	why    string
 }
 
-func (r run) read(ctx context.Context, c *bucket.Client, want Ranges) (p part, err error) {
+func (r Run) read(ctx context.Context, c *bucket.Client, want Ranges) (p part, err error) {
 	span, _ := r.withHeader()
 	if r.last {
 		span.Length += labelRoom(span.Offset + span.Length)
@@ -145,7 +97,7 @@ func (r run) read(ctx context.Context, c *bucket.Client, want Ranges) (p part, e
 	return p, nil
 }
 
-func (r run) decode(data []byte, unreadable string, want Ranges) (p part) {
+func (r Run) decode(data []byte, unreadable string, want Ranges) (p part) {
 	for _, s := range r.sections {
 		length := min(s.Length, int64(len(data)))
 		section := data[:length]
@@ -167,7 +119,7 @@ func (r run) decode(data []byte, unreadable string, want Ranges) (p part) {
 
 // withHeader returns the run's span, and how much of that is the segment's header.
 // The header and the label are checked with the sections beside them, so that damage to any byte is noticed.
-func (r run) withHeader() (span bucket.GetOptions, skip int) {
+func (r Run) withHeader() (span bucket.GetOptions, skip int) {
 	if r.span.Offset == int64(len(header)) {
 		return bucket.GetOptions{Length: r.span.Offset + r.span.Length}, len(header)
 	}
@@ -175,7 +127,7 @@ func (r run) withHeader() (span bucket.GetOptions, skip int) {
 }
 
 // unwrap returns the bytes of the run's sections, or says why none of them can be trusted.
-func (r run) unwrap(data []byte) (sections []byte, unreadable string) {
+func (r Run) unwrap(data []byte) (sections []byte, unreadable string) {
 	span, skip := r.withHeader()
 	if len(data) < skip || string(data[:skip]) != header[:skip] {
 		return nil, "unknown header"

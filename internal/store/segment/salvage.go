@@ -76,7 +76,7 @@ func tenantsIn(chunks []byte) (tenants []string) {
 
 // Check fails if any byte of a whole segment does not fit its index.
 func Check(object []byte, x Index) error {
-	whole := run{sections: x.Sections, span: bucket.GetOptions{Offset: int64(len(header))}}
+	whole := Run{sections: x.Sections, span: bucket.GetOptions{Offset: int64(len(header))}}
 	for _, s := range x.Sections {
 		whole.span.Length += s.Length
 	}
