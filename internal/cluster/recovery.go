@@ -7,6 +7,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/cluster/placement"
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -15,11 +16,11 @@ import (
 // A query node that has just started works in this order:
 //
 //  1. It loads the shards that nobody serves, since reads are waiting for them.
-//  2. Once every shard of the store is served, a few shards at a time are flushed and get their second replicas.
-//  3. A shard that has had its turn is flushed and merged as usual.
+//  2. Once every shard of the store is served, it flushes and merges as usual.
+//  3. Beside that it takes on its second replicas: one of each signal at a time, and none while it is starved of CPU.
 //
 // The later steps take several times the work of the first, and share the bucket, the links and often the cores with it.
-// All nodes tell from the roster whose turn it is. A flush that memory or a new replica waits for is never put off.
+// A flush that memory or a new replica waits for is never put off.
 //
 // The order holds for as long after the node's start as a lost node keeps its place, and its first step comes only once.
 // So a shard that keeps falling behind, or never serves, does not stop the others' upkeep.
@@ -31,13 +32,10 @@ type recovery struct {
 	whole atomic.Bool
 }
 
-// One in secondReplicasPart of the shards may be getting another replica at a time, and always leastSecondReplicas.
-const secondReplicasPart, leastSecondReplicas = 8, 3
-
 // PutsOff reports whether this node should leave a shard's second replica, flush and merges for later.
 func (c *Cluster) PutsOff(kind signal.Kind, span keys.Range) bool {
 	roster := c.Catalog.Roster()
-	return !c.apart(roster) && c.recovery.putsOff(roster, c.Self.Node, kind, span)
+	return !c.apart(roster) && c.recovery.putsOff(roster, c.Self.Node, kind, span, sched.From(c.life).Starved())
 }
 
 // observe ends the recovery if a roster has this node serving, and every shard served and not loading.
@@ -50,28 +48,27 @@ func (r *recovery) observe(roster *catalog.Roster, self commit.NodeID) {
 	r.whole.Store(serves && !slices.ContainsFunc(shards, func(s catalog.Replicas) bool { return len(s.Serving) == 0 || len(s.Loading) > 0 }))
 }
 
-func (r *recovery) putsOff(roster *catalog.Roster, self commit.NodeID, kind signal.Kind, span keys.Range) bool {
+func (r *recovery) putsOff(roster *catalog.Roster, self commit.NodeID, kind signal.Kind, span keys.Range, starved bool) bool {
 	if r.whole.Load() || time.Since(r.began) > placement.AbsentFor {
 		return false
 	}
-	var all, ahead int
-	var queued, unserved, serves bool
-	for k, shards := range roster.Shards {
+	var someUnserved, serves bool
+	for _, shards := range roster.Shards {
 		for _, s := range shards {
-			all++
-			unserved = unserved || len(s.Serving) == 0
+			someUnserved = someUnserved || len(s.Serving) == 0
 			serves = serves || slices.Contains(s.Serving, self)
-			switch {
-			case queued || len(s.Serving) == 0 || len(s.Loading) == 0:
-			case signal.Kind(k) == kind && s.Keys.Contains(span.Lo):
-				queued = true
-			default:
-				ahead++
-			}
 		}
 	}
-	if serves && !unserved {
+	if serves && !someUnserved {
 		r.served.Store(true)
 	}
-	return unserved && !r.served.Load() || queued && ahead >= max(all/secondReplicasPart, leastSecondReplicas)
+	if someUnserved && !r.served.Load() {
+		return true
+	}
+	isSecond := func(s catalog.Replicas) bool { return len(s.Serving) > 0 && slices.Contains(s.Loading, self) }
+	if !isSecond(roster.Replicas(kind, span)) {
+		return false
+	}
+	first := roster.Shards[kind][slices.IndexFunc(roster.Shards[kind], isSecond)]
+	return starved || !first.Keys.Contains(span.Lo)
 }

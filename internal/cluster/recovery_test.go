@@ -14,7 +14,7 @@ import (
 	"pail/internal/store/commit"
 )
 
-func TestANewQueryNodeWaitsUntilAllIsServedAndThenForEachShardsTurn(t *testing.T) {
+func TestANewQueryNodeWaitsUntilAllIsServedAndThenTakesOneSecondReplicaAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const self, other, dead commit.NodeID = 1, 2, 3
 		shards := make([]catalog.Replicas, 40)
@@ -26,9 +26,10 @@ func TestANewQueryNodeWaitsUntilAllIsServedAndThenForEachShardsTurn(t *testing.T
 			}
 		}
 		r := &recovery{began: time.Now()}
+		starved := false
 		free := func() (places []int) {
 			for i, s := range shards {
-				if !r.putsOff(roster, self, signal.Logs, s.Keys) {
+				if !r.putsOff(roster, self, signal.Logs, s.Keys, starved) {
 					places = append(places, i)
 				}
 			}
@@ -41,13 +42,17 @@ func TestANewQueryNodeWaitsUntilAllIsServedAndThenForEachShardsTurn(t *testing.T
 		hold(39, 40, nil, []commit.NodeID{other})
 		require.Empty(t, free(), "a roster of replicas that were gone must not have ended the first step")
 
-		hold(39, 40, []commit.NodeID{other}, []commit.NodeID{self})
+		hold(0, 2, []commit.NodeID{self}, []commit.NodeID{other})
+		hold(2, 40, []commit.NodeID{other}, []commit.NodeID{self})
+		require.Equal(t, []int{0, 1, 2}, free())
+		hold(2, 4, []commit.NodeID{other, self}, nil)
 		require.Equal(t, []int{0, 1, 2, 3, 4}, free())
-		hold(1, 3, []commit.NodeID{self, other}, nil)
-		require.Equal(t, []int{0, 1, 2, 3, 4, 5, 6}, free())
+		starved = true
+		require.Equal(t, []int{0, 1, 2, 3}, free(), "its own shards are still flushed")
+		starved = false
 
 		hold(39, 40, nil, []commit.NodeID{other, self})
-		require.Subset(t, free(), []int{0, 1, 2, 3, 4, 5, 6}, "a shard that falls behind stops no other")
+		require.Equal(t, []int{0, 1, 2, 3, 4, 39}, free(), "a shard that falls behind stops no other")
 
 		r = &recovery{began: time.Now()}
 		require.Empty(t, free())
