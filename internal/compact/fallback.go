@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -36,6 +37,8 @@ type Batch interface {
 // ingester, which wastes work and is safe: the checkpoint takes a flush only if that starts at the watermark.
 // Writes go first. It has the priority of merges, and waits while this node is starved of CPU.
 //
+// A query node uses the same steps for a backlog that has formed all the same: see Drain.
+//
 // journal/no-backlog.md has the measurements, and the designs that lost.
 type Fallback struct {
 	Node     commit.NodeID
@@ -43,7 +46,7 @@ type Fallback struct {
 	Proposer *Proposer
 	// Read is shard.Backlog.Read.
 	Read func(ctx context.Context, cp *catalog.Checkpoint, shards [signal.Kinds][]catalog.Shard, maxBytes int64) (Batch, error)
-	// Merger must have Merges as its Mine, and Defers as its Defers.
+	// Merger, which only Run needs, must have Merges as its Mine, and Defers as its Defers.
 	Merger *Merger
 	// Interval and MaxBytes are those of a Flusher.
 	Interval time.Duration
@@ -63,7 +66,7 @@ func (f *Fallback) Run(ctx context.Context) {
 		if len(f.due(f.Catalog.Current())) == 0 {
 			continue
 		}
-		if err := f.turn(ctx); err != nil && ctx.Err() == nil {
+		if err := f.turn(ctx, f.due, math.MaxInt); err != nil && ctx.Err() == nil {
 			f.Log.Warn("cannot flush in place of the query nodes", "err", err)
 		}
 		if isClosed(merged) {
@@ -121,8 +124,8 @@ func (f *Fallback) due(cp *catalog.Checkpoint) (chains []*chain) {
 		for _, s := range cp.Shards[kind] {
 			id := shardID{kind, s.Keys}
 			patience := f.Interval / 2
-			if f.held(id) { // until both replicas have had their turns
-				patience = f.Interval*3/2 + 2*standbyDelay(f.Interval)
+			if f.held(id) {
+				patience = f.farBehind()
 			}
 			if time.Duration(cp.Epoch-s.Watermark)*CheckpointInterval > patience && mine.has(cp, id) {
 				chains = append(chains, &chain{id, []uint64{s.Watermark}})
@@ -132,14 +135,17 @@ func (f *Fallback) due(cp *catalog.Checkpoint) (chains []*chain) {
 	return chains
 }
 
+// farBehind is how long a shard has gone unflushed once both its replicas have had their turns.
+func (f *Fallback) farBehind() time.Duration { return f.Interval*3/2 + 2*standbyDelay(f.Interval) }
+
 // held reports whether some query node serves a shard, or is loading it.
 func (f *Fallback) held(id shardID) bool {
 	holders := f.Catalog.Roster().Replicas(id.kind, id.keys)
 	return len(holders.Serving)+len(holders.Loading) > 0
 }
 
-// turn flushes the shards that are due up to the stored checkpoint's epoch.
-func (f *Fallback) turn(ctx context.Context) (failures error) {
+// turn flushes the shards that are due up to the stored checkpoint's epoch, or as far as so many batches go.
+func (f *Fallback) turn(ctx context.Context, due func(*catalog.Checkpoint) []*chain, batches int) (failures error) {
 	// Until the last turn has its verdict, another would only make garbage.
 	if _, err := f.Proposer.Judged(ctx); err != nil {
 		return err
@@ -148,7 +154,7 @@ func (f *Fallback) turn(ctx context.Context) (failures error) {
 	if err != nil {
 		return err
 	}
-	for chains := f.due(cp); len(chains) > 0 && awaitSpareCPU(ctx); {
+	for chains := due(cp); len(chains) > 0 && batches > 0 && awaitSpareCPU(ctx); batches-- {
 		var shards [signal.Kinds][]catalog.Shard
 		for _, c := range chains {
 			shards[c.kind] = append(shards[c.kind], catalog.Shard{Keys: c.keys, Watermark: c.next()})

@@ -12,8 +12,12 @@ import (
 // The crews grow with the bytes that are written, and one flusher's bytes take up to 1.7 cores to make into blocks.
 const fallbacksPerFlusher = 4
 
-// share is an ingester's part of the shards: one of some equal runs of them, in the order in which segments hold their rows.
-type share struct{ place, of int }
+// share is a node's part of the shards: one of some equal runs of them, in the order in which segments hold their rows.
+type share struct {
+	place, of int
+	// from is the first signal whose shards are shared.
+	from signal.Kind
+}
 
 // shareOf returns a node's share, which has no shard unless the node is one of the chosen.
 // Those are fit ingesters without the query role, on as many hosts as possible. They commit no segments, if enough others are there.
@@ -41,7 +45,7 @@ func shareOf(roster *catalog.Roster, node commit.NodeID) share {
 	count := min(max(len(chosen), len(committing)), fallbacksPerFlusher*crew)
 	chosen = append(chosen, committing...)[:count]
 	if place := slices.Index(chosen, node); place >= 0 {
-		return share{place, count}
+		return share{place: place, of: count}
 	}
 	return share{}
 }
@@ -49,13 +53,13 @@ func shareOf(roster *catalog.Roster, node commit.NodeID) share {
 // has reports whether a shard of cp lies in the share.
 func (s share) has(cp *catalog.Checkpoint, id shardID) bool {
 	before, all := cp.Cuts(id.kind).Piece(id.keys.Lo), 0
-	for kind := range signal.Kinds {
+	for kind := s.from; kind < signal.Kinds; kind++ {
 		if kind < id.kind {
 			before += len(cp.Shards[kind])
 		}
 		all += len(cp.Shards[kind])
 	}
-	return s.of > 0 && before*s.of/all == s.place
+	return s.of > 0 && id.kind >= s.from && before*s.of/all == s.place
 }
 
 // phase returns how far into each interval the share is flushed, from 0 to 1, so that nodes which share cores or a link take turns.

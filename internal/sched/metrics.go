@@ -41,7 +41,7 @@ func newMetrics(s *Scheduler, registry prometheus.Registerer) metrics {
 		m.forCore[p] = m.wait("core_" + p.String())
 	}
 	// These begin at zero, so that a rate of them shows the first refusal.
-	for _, reason := range []string{"overload", "replica_full", "memory", "room", "tail_full", "connections"} {
+	for _, reason := range []string{"overload", "replica_full", "memory", "room", "tail_full", "backlog", "connections"} {
 		m.refusals.WithLabelValues(reason)
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{

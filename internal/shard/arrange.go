@@ -125,7 +125,7 @@ func (s *Server) restart(cp *catalog.Checkpoint, old *replica) {
 	r.scanned = time.Now()
 	r.waiting.Store(old.waiting.Load())
 	r.placed = old.placed
-	r.firstEpoch = old.firstEpoch
+	r.loadedIn.Store(old.loadedIn.Load())
 	r.awaitedEpoch = old.awaitedEpoch
 	if cp.Retention.Version == old.newest().cp.Retention.Version {
 		r.doubtedEpoch = old.doubtedEpoch

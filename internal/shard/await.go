@@ -5,12 +5,18 @@ import (
 	"time"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/signal"
 )
 
 // awaitFlushFor is how long a new replica waits for each flush. It asks for one, which takes a few seconds.
 const awaitFlushFor = 30 * time.Second
+
+// awaitDrainFor is how long a swamped replica waits for each flush. The first may be put off until the metrics are served.
+const awaitDrainFor = 6 * awaitFlushFor
+
+var errSwamped = refusal.Unavailable.Errorf("these rows have a long backlog, which is being compacted: try again")
 
 // Others are the replicas on other nodes.
 type Others interface {
@@ -39,6 +45,24 @@ func (s *Server) shouldWait(r, parent *replica) bool {
 // lacksMuch reports whether a replica lacks a whole round of fetches.
 func (s *Server) lacksMuch(r *replica) bool {
 	return len(r.missing(s.Known().Frontier, fetchesAtOnce)) == fetchesAtOnce
+}
+
+// awaitDrain returns when a replica is no longer swamped, or lacks little, or the flushes of its backlog do not come.
+func (s *Server) awaitDrain(r *replica) {
+	defer r.swamped.Store(false)
+	watermark, moved := r.newest().low, time.Now()
+	for r.swamped.Load() {
+		changed := r.changed.Next()
+		v := r.newest()
+		if v.low != watermark {
+			watermark = v.low
+			moved = time.Now()
+		}
+		left := awaitDrainFor - time.Since(moved)
+		if left <= 0 || !s.Swamped(v.cp, r.kind, v.low) || !s.lacksMuch(r) || !round.Wait(r.life, changed, left) {
+			return
+		}
+	}
 }
 
 // awaitFlushes returns when a waiting replica should fetch what it still lacks: flushes have left little of that, or will not come soon,

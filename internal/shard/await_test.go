@@ -172,3 +172,42 @@ func TestAReplicaThatIsTakenAwayBeforeItHasLoadedSoonStops(t *testing.T) {
 		require.Empty(t, g.states())
 	})
 }
+
+// startSwamped starts a Server whose replica counts as swamped until its watermark moves.
+func (g *rig) startSwamped() {
+	g.config.Swamped = func(_ *catalog.Checkpoint, _ signal.Kind, watermark uint64) bool { return watermark == 0 }
+	for range longTail {
+		g.write()
+	}
+	g.writer.Checkpoint()
+	g.start()
+}
+
+func TestASwampedReplicaLoadsNothingEvenForAScanAndServesOnceItsBacklogIsFlushed(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		g.startSwamped()
+		_, err := g.scan()
+		require.ErrorIs(t, err, errSwamped)
+		require.True(t, g.CaughtUp(), "it must not keep the node from serving other shards")
+		time.Sleep(awaitDrainFor / 2)
+
+		g.writer.Compact()
+		id := g.write()
+		<-g.Announced(id, source{g.bringing(id), silence})
+		g.refresh()
+		require.Equal(t, []State{Serving}, g.states())
+		g.sees(upTo(longTail + 1)...)
+		require.Zero(t, g.gets.records.Load())
+	})
+}
+
+func TestASwampedReplicaLoadsItsBacklogIfNobodyFlushesIt(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		g.startSwamped()
+		time.Sleep(awaitDrainFor - time.Second)
+		require.Equal(t, []State{Loading}, g.states())
+		time.Sleep(2 * time.Second)
+		require.Equal(t, []State{Serving}, g.states())
+		g.sees(upTo(longTail)...)
+	})
+}

@@ -19,9 +19,12 @@ import (
 // flushPayer gives a Batch's flushes a memory account of their own, so that they never queue behind a long merge. No tenant has this name.
 const flushPayer = "/flush"
 
+// mostBatched is about how many commits a Batch may have, so that watermarks move every few seconds however small the rows are.
+const mostBatched = 4 * readAhead
+
 var errBatchFull = errors.New("the batch is full")
 
-// Backlog reads the commits that are not yet in blocks, on a node that has no replicas.
+// Backlog reads the commits that are not yet in blocks, for flushes that have no replica.
 type Backlog struct {
 	committed
 	account *sched.Account
@@ -56,21 +59,27 @@ func (b *Backlog) Read(ctx context.Context, cp *catalog.Checkpoint, shards [sign
 		}
 	}
 	room := min(sched.From(ctx).TaskBytes(), max(b.account.Room(), maxBytes))
-	var last int64 // the bytes of the last epoch, which the next is taken to have too
-	for batch.end < cp.Epoch && batch.bytes+last <= room {
-		before := batch.bytes
+	var ids []commit.ID
+	epochOf, wants := map[commit.ID]uint64{}, map[uint64]segment.Ranges{}
+	first := batch.end + 1
+	for batch.end < cp.Epoch && len(ids) < mostBatched {
 		batch.end++
-		err := b.readAll(ctx, commitsOf(cp, batch.end), unflushedIn(shards, batch.end), maxBytes, func(c salvaged) error {
-			if batch.keep(c); batch.bytes > room {
-				return errBatchFull
-			}
-			return nil
-		})
-		if err != nil && !errors.Is(err, errBatchFull) {
-			batch.Release()
-			return nil, err
+		wants[batch.end] = unflushedIn(shards, batch.end)
+		for _, id := range commitsOf(cp, batch.end) {
+			ids = append(ids, id)
+			epochOf[id] = batch.end
 		}
-		last = batch.bytes - before
+	}
+	err := b.readAll(ctx, ids, func(id commit.ID) segment.Ranges { return wants[epochOf[id]] }, maxBytes, func(c salvaged) error {
+		if batch.keep(c); batch.bytes > room {
+			batch.end = max(epochOf[c.id]-1, first)
+			return errBatchFull
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, errBatchFull) {
+		batch.Release()
+		return nil, err
 	}
 	return batch, nil
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
@@ -35,25 +36,29 @@ type salvaged struct {
 	holes segment.Holes
 }
 
+// readAhead is how many commits readAll reads before it waits for the slowest, which has often stalled.
+const readAhead = 8 * fetchesAtOnce
+
 // readAll passes some commits' wanted rows to take, in order. It has about maxBytes on their way at a time.
 // What is swept meanwhile may look like a hole, but a flush of that no longer starts at the watermark.
-func (c *committed) readAll(ctx context.Context, ids []commit.ID, want segment.Ranges, maxBytes int64, take func(salvaged) error) error {
+func (c *committed) readAll(ctx context.Context, ids []commit.ID, want func(commit.ID) segment.Ranges, maxBytes int64, take func(salvaged) error) error {
 	salvage := func(ctx context.Context, rec recordOrHoles) (salvaged, error) {
-		c.read.Add(float64(segment.Size(rec.Record, want)))
-		rows, holes, err := segment.Salvage(ctx, c.client, rec.Record, want)
+		c.read.Add(float64(segment.Size(rec.Record, want(rec.ID))))
+		rows, holes, err := segment.Salvage(ctx, c.client, rec.Record, want(rec.ID))
 		return salvaged{rec.ID, rows, append(holes, rec.holes...)}, err
 	}
-	for some := range slices.Chunk(ids, fetchesAtOnce) {
-		records, err := round.Map(ctx, some, c.readRecordOrHoles)
+	turns := semaphore.NewWeighted(fetchesAtOnce)
+	for some := range slices.Chunk(ids, readAhead) {
+		records, err := round.MapInTurns(ctx, some, turns, c.readRecordOrHoles)
 		if err != nil {
 			return err
 		}
 		for len(records) > 0 {
 			n := 0
 			for bytes := int64(0); n < len(records) && bytes <= maxBytes; n++ {
-				bytes += segment.Size(records[n].Record, want)
+				bytes += segment.Size(records[n].Record, want(records[n].ID))
 			}
-			commits, err := round.Map(ctx, records[:n], salvage)
+			commits, err := round.MapInTurns(ctx, records[:n], turns, salvage)
 			if err != nil {
 				return err
 			}

@@ -77,6 +77,10 @@ func (s *Server) catchUp(ctx context.Context, deadline time.Time, r *replica, te
 		s.arrange()
 		return err
 	}
+	if r.swamped.Load() {
+		sched.From(s.life).Refused("backlog")
+		return errSwamped
+	}
 	if len(missing) == mostAwaited {
 		if !r.chasing.CompareAndSwap(false, true) {
 			return awaitChaser(ctx)

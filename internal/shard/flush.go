@@ -66,7 +66,7 @@ func (f *flush) run(ctx context.Context, cp *catalog.Checkpoint, from, end uint6
 		if err := f.add(ctx, found...); err != nil {
 			return from, nil, err
 		}
-		err := f.readAll(ctx, lacking, want, f.maxBytes, func(c salvaged) error {
+		err := f.readAll(ctx, lacking, func(commit.ID) segment.Ranges { return want }, f.maxBytes, func(c salvaged) error {
 			return f.add(ctx, held{c.id, c.rows[f.kind], c.holes})
 		})
 		if err != nil {

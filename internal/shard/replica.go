@@ -45,8 +45,8 @@ type replica struct {
 	memory *memory
 	// placed means that it was made because this node owned the shard, and not for a scan.
 	placed bool
-	// firstEpoch was the newest when this node began to hold the keys.
-	firstEpoch uint64
+	// loadedIn is the epoch that was newest when this node first had all of the keys' tail.
+	loadedIn atomic.Uint64
 	// awaitedEpoch is how far flushes must come, at most, before a waiting replica fetches what it lacks.
 	awaitedEpoch uint64
 	// doubtedEpoch is the last whose commits a repair may have changed after some replicas had read them.
@@ -58,6 +58,7 @@ type replica struct {
 
 	state   atomic.Uint32
 	waiting atomic.Bool   // it is new, and leaves what it has missed to the next flush
+	swamped atomic.Bool   // it is new, and loads nothing even for a scan until a long backlog has been flushed
 	loaded  chan struct{} // closed once the tail has first caught up with the store
 	chasing atomic.Bool   // a scan is asking for the commits by which it is far behind
 	warmed  chan struct{} // closed once the cache is loaded, or given up
@@ -92,7 +93,7 @@ func (s *Server) newReplica(cp *catalog.Checkpoint, kind signal.Kind, span keys.
 	}
 	r.life, r.stop = context.WithCancel(s.life)
 	v := newVersion(cp, kind, span, cp.BlocksIn(kind, span))
-	r.firstEpoch = cp.Epoch
+	r.swamped.Store(s.Swamped != nil && s.Swamped(cp, kind, v.low))
 	r.awaitedEpoch = max(cp.Epoch, v.low+1)
 	if cp.LossSince(v.low) {
 		r.doubtedEpoch = cp.Epoch

@@ -318,3 +318,21 @@ func TestNoTenantIsNamedForABacklogFromBeforeItsTailThatHasLoaded(t *testing.T) 
 		require.Zero(t, len(g.Outrunning()))
 	})
 }
+
+func TestNoTenantIsNamedForWhatItWroteWhileATailWaitedForItsBacklog(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		g.config.TailBytes = 1000 * rowBytes
+		g.startSwamped()
+		g.writer.Refresh()
+		g.writer.Flush()
+		for range 25 {
+			g.writeAs(string(make([]byte, 20*rowBytes)), 1)
+		}
+		g.writer.Checkpoint()
+		g.refresh()
+		g.refresh()
+		require.Equal(t, []State{Serving}, g.states())
+		require.True(t, g.Short(kind))
+		require.Zero(t, len(g.Outrunning()))
+	})
+}

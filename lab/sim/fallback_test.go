@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/compact"
+	"pail/internal/signal"
 	"pail/internal/store/block"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -195,4 +196,55 @@ func TestAnIngesterThatFlushesThroughARepairLosesAndDoublesNoRow(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The ingesters here never compact, like those that have no CPU to spare.
+func TestQueryNodesDrainALongBacklogTogetherAndRefuseNoWrite(t *testing.T) {
+	play(t, func(s *stage) {
+		const nodes = 6
+		var writers []*Host
+		for _, zone := range zoneNames {
+			writers = append(writers, s.start(seldomFlushing(ingester, zone)))
+		}
+		startReaders := func() (readers []*Host) {
+			for i := range nodes {
+				spec := usual(querier)
+				spec.Zone = zoneNames[i%3]
+				readers = append(readers, s.Start(spec))
+			}
+			return readers
+		}
+		old := startReaders()
+		s.until("the shards are split", func() bool { return len(s.checkpoint().Shards[signal.Logs]) >= nodes })
+		for _, h := range old {
+			h.Kill()
+		}
+		tokens := s.write(writers[0], 0)
+		stop := s.flow(writers, 20*time.Millisecond)
+		time.Sleep(2 * time.Minute)
+		stop()
+		cp := s.checkpoint()
+		backlog := slices.Collect(cp.Frontier(cp.Epoch).Since(cp.Frontier(cp.LowWatermark())))
+		require.Greater(s.t, len(backlog), 4096)
+
+		stop = s.flow(writers, time.Second)
+		gets := s.count(requests(nil, "get", segment.Folder))
+		began := time.Now()
+		readers := startReaders()
+		served := func(kinds ...signal.Kind) bool {
+			return !slices.ContainsFunc(kinds, func(kind signal.Kind) bool {
+				return slices.ContainsFunc(s.roster().Shards[kind], func(r catalog.Replicas) bool {
+					return !slices.ContainsFunc(readers, func(h *Host) bool { return slices.Contains(r.Serving, h.ID()) })
+				})
+			})
+		}
+		s.until("metrics are served", func() bool { return served(signal.Metrics) })
+		require.False(s.t, served(signal.Logs, signal.Traces), "metrics come first")
+		s.until("all is served", func() bool { return served(signal.Logs, signal.Traces) })
+		s.t.Logf("%d commits took %v and %d gets", len(backlog), time.Since(began), gets.Load())
+		require.Less(s.t, time.Since(began), time.Minute)
+		require.Less(s.t, gets.Load(), int64(nodes*len(backlog)), "a segment here has one section, and must not be read for each shard")
+		require.Less(s.t, stop(), 2*time.Second)
+		s.sees(readers[0], 1, check.Default, tokens...)
+	})
 }
