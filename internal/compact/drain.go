@@ -16,7 +16,7 @@ import (
 // shard would read and flush it at a pace of its own, with two gets for every commit. So the query nodes drain it together:
 //
 //  1. Metrics are loaded as usual, and first. They have a sixth of the bytes, and the rules wait for them.
-//  2. The replicas of logs and traces that are swamped load nothing, and refuse scans. They take the new commits.
+//  2. The replicas of logs and traces that are swamped load nothing but the new commits. Swamped replicas of all signals refuse scans.
 //  3. Some query nodes each take a run of those shards, whoever owns them, and flush it a batch at a time.
 //  4. A replica loads what is left once that is little.
 //
@@ -30,9 +30,9 @@ const (
 	mostDrainers = 16
 )
 
-// Swamped reports whether a shard with some watermark is to be drained, if nobody serves it.
-func (f *Fallback) Swamped(cp *catalog.Checkpoint, kind signal.Kind, watermark uint64) bool {
-	if kind == signal.Metrics || time.Duration(cp.Epoch-watermark)*CheckpointInterval <= f.farBehind() {
+// Swamped reports whether a shard with some watermark has a long backlog.
+func (f *Fallback) Swamped(cp *catalog.Checkpoint, watermark uint64) bool {
+	if time.Duration(cp.Epoch-watermark)*CheckpointInterval <= f.farBehind() {
 		return false
 	}
 	commits := 0
@@ -50,7 +50,7 @@ func (f *Fallback) Drain(ctx context.Context) {
 	began := time.Now()
 	for ctx.Err() == nil {
 		changed := f.Catalog.Changed()
-		loadsMetrics := time.Since(began) < 3*f.Interval && slices.ContainsFunc(f.Catalog.Roster().Shards[signal.Metrics], unserved)
+		loadsMetrics := time.Since(began) < 5*f.Interval && slices.ContainsFunc(f.Catalog.Roster().Shards[signal.Metrics], unserved)
 		if !loadsMetrics && len(f.swampedShare(f.Catalog.Current())) > 0 {
 			// After each batch it looks again, since shares change, and another node may have moved a watermark.
 			if err := f.turn(ctx, f.swampedShare, 1); err != nil && ctx.Err() == nil {
@@ -74,7 +74,7 @@ func (f *Fallback) swampedShare(cp *catalog.Checkpoint) (chains []*chain) {
 	for kind := range signal.Kinds {
 		for _, s := range cp.Shards[kind] {
 			id := shardID{kind, s.Keys}
-			if unserved(roster.Replicas(kind, s.Keys)) && f.Swamped(cp, kind, s.Watermark) && mine.has(cp, id) {
+			if unserved(roster.Replicas(kind, s.Keys)) && f.Swamped(cp, s.Watermark) && mine.has(cp, id) {
 				chains = append(chains, &chain{id, []uint64{s.Watermark}})
 			}
 		}

@@ -101,7 +101,7 @@ func (f *Fallback) Defers(m Merge) bool {
 func (f *Fallback) merge(ctx context.Context, done chan<- struct{}) {
 	defer close(done)
 	_, err := f.Proposer.Judged(ctx)
-	if err == nil && awaitSpareCPU(ctx) {
+	if err == nil && f.awaitSpareCPU(ctx, signal.Metrics) {
 		_, err = f.Merger.Pass(sched.Unhurried(ctx))
 	}
 	if err != nil && ctx.Err() == nil {
@@ -154,7 +154,7 @@ func (f *Fallback) turn(ctx context.Context, due func(*catalog.Checkpoint) []*ch
 	if err != nil {
 		return err
 	}
-	for chains := due(cp); len(chains) > 0 && batches > 0 && awaitSpareCPU(ctx); batches-- {
+	for chains := due(cp); len(chains) > 0 && batches > 0 && f.awaitSpareCPU(ctx, chains[0].kind); batches-- {
 		var shards [signal.Kinds][]catalog.Shard
 		for _, c := range chains {
 			shards[c.kind] = append(shards[c.kind], catalog.Shard{Keys: c.keys, Watermark: c.next()})
@@ -182,7 +182,7 @@ func (f *Fallback) extend(ctx context.Context, began *catalog.Checkpoint, c *cha
 	if f.held(c.shardID) {
 		batch = withoutHoles{batch}
 	}
-	for c.next() < began.Epoch && awaitSpareCPU(ctx) {
+	for c.next() < began.Epoch && f.awaitSpareCPU(ctx, c.kind) {
 		cp, err := f.Catalog.Refresh(ctx)
 		if err != nil {
 			return err
@@ -221,8 +221,26 @@ func (w withoutHoles) Finished(ctx context.Context, kind signal.Kind, r keys.Ran
 
 // awaitSpareCPU waits while this node is starved, and reports whether ctx is still live. Other processes
 // then have its cores, and the scheduler cannot make this work give way to their writes.
-func awaitSpareCPU(ctx context.Context) bool {
-	for sched.From(ctx).Starved() && round.Sleep(ctx, CheckpointInterval) {
+//
+// Those may be ingesters that flush metrics. A backlog of those would keep the rules waiting on the query nodes' return.
+// So while they are late, work on another signal that has met a shortage waits for them, for two intervals at most.
+func (f *Fallback) awaitSpareCPU(ctx context.Context, kind signal.Kind) bool {
+	var starved time.Time
+	for {
+		if sched.From(ctx).Starved() {
+			starved = time.Now()
+		} else if kind == signal.Metrics || time.Since(starved) > 2*f.Interval || !f.unheldMetricsAreLate() {
+			return ctx.Err() == nil
+		}
+		if !round.Sleep(ctx, CheckpointInterval) {
+			return false
+		}
 	}
-	return ctx.Err() == nil
+}
+
+func (f *Fallback) unheldMetricsAreLate() bool {
+	cp := f.Catalog.Current()
+	return slices.ContainsFunc(cp.Shards[signal.Metrics], func(s catalog.Shard) bool {
+		return late(cp.Epoch-s.Watermark, f.Interval) && !f.held(shardID{signal.Metrics, s.Keys})
+	})
 }

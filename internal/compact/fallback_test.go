@@ -149,6 +149,25 @@ func TestAStarvedIngesterLeavesItsCoresToTheWrites(t *testing.T) {
 	})
 }
 
+func TestAnIngesterThatWasStarvedLeavesTheCPUToLateMetricsForAWhile(t *testing.T) {
+	withIngester(t, func(t *testing.T, in *ingester) {
+		in.Enrol(func(r *catalog.Roster) { // the first has the metrics, and does nothing
+			member := func(id commit.NodeID) catalog.Member {
+				return catalog.Member{Writer: commit.Writer{Node: id}, Ingest: true}
+			}
+			r.Members = []catalog.Member{member(ingesterID - 1), member(ingesterID), member(ingesterID + 1)}
+		})
+		in.lateness.Store(int64(time.Second))
+		in.run(3 * time.Minute)
+		in.lateness.Store(0)
+		in.run(flushInterval * 3 / 2)
+		require.Empty(t, in.Keys(block.Folder))
+		in.run(flushInterval)
+		require.NotEmpty(t, in.Keys(block.Folder))
+		require.Equal(t, in.written, in.leader.Rows())
+	})
+}
+
 func TestAnIngesterMakesNoFlushAgainThatHasNoVerdict(t *testing.T) {
 	withIngester(t, func(t *testing.T, in *ingester) {
 		writeEpochs(in.leader, 20)

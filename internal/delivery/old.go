@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/round"
+	"pail/internal/health"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -48,13 +51,32 @@ func (s *segments) getOld(ctx context.Context, id commit.ID, want segment.Ranges
 	defer s.leave(reads)
 	var rows segment.Slice
 	for _, r := range reads {
-		part, err := r.part(ctx, want)
-		if err != nil && r.run.Overlaps(want) {
+		switch err := s.await(ctx, r); {
+		case err == nil:
+			rows.Append(r.rows, want)
+		case r.run.Overlaps(want):
 			return segment.Slice{}, err
 		}
-		rows.Append(part, segment.Everything)
 	}
 	return rows, nil
+}
+
+// await waits for a run, and gives up if this node seems to have lost the segments. The asker then turns to the next reader.
+func (s *segments) await(ctx context.Context, r *read) error {
+	for {
+		select {
+		case <-r.done:
+			return r.err
+		default:
+		}
+		patience := max(health.DeadAfter/2, 2*s.client.QueueTime())
+		if since := s.unanswered.Load(); since != nil && time.Since(*since) > patience && s.client.ReadsOverdue() {
+			return errReadsHang
+		}
+		if !round.Wait(ctx, r.done, health.SuspectAfter) {
+			return context.Cause(ctx)
+		}
+	}
 }
 
 // join returns, in order, the reads that have some keys of a commit, and any others that it has begun with them.

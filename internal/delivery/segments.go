@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,6 +44,8 @@ type segments struct {
 	replies  *sched.Account // the copies that are on their way to other nodes
 
 	newBytes, oldBytes prometheus.Counter
+	// unanswered is when the first read of a segment began since one last ended, or nil.
+	unanswered atomic.Pointer[time.Time]
 
 	mu               sync.Mutex
 	fresh, old, told shelf // the rows of new commits and of old ones, and the records of the old
@@ -194,7 +197,12 @@ func (s *segments) withRoom(ctx context.Context, bytes int64, get func() error) 
 	defer s.reading.Release(bytes)
 	s.account.Add(bytes)
 	defer s.account.Add(-bytes)
-	return get()
+	s.unanswered.CompareAndSwap(nil, new(time.Now()))
+	err := get()
+	if ctx.Err() == nil {
+		s.unanswered.Store(nil)
+	}
+	return err
 }
 
 // end ends a read, and keeps it unless it has failed. s.mu must be held.

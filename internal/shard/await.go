@@ -14,9 +14,9 @@ import (
 const awaitFlushFor = 30 * time.Second
 
 // awaitDrainFor is how long a swamped replica waits for each flush. The first may be put off until the metrics are served.
-const awaitDrainFor = 6 * awaitFlushFor
+const awaitDrainFor = 8 * awaitFlushFor
 
-var errSwamped = refusal.Unavailable.Errorf("these rows have a long backlog, which is being compacted: try again")
+var errSwamped = refusal.Unavailable.Errorf("these rows have a long backlog, which is being worked off: try again")
 
 // Others are the replicas on other nodes.
 type Others interface {
@@ -47,6 +47,13 @@ func (s *Server) lacksMuch(r *replica) bool {
 	return len(r.missing(s.Known().Frontier, fetchesAtOnce)) == fetchesAtOnce
 }
 
+func (s *Server) isSwamped(v *version) bool { return s.Swamped != nil && s.Swamped(v.cp, v.low) }
+
+// worksOffBacklog reports whether a scan would wait in vain, and only take the CPU that the replica needs to load.
+func (s *Server) worksOffBacklog(r *replica) bool {
+	return r.swamped.Load() || !r.hasLoaded() && r.hasRoom() && s.lacksMuch(r) && s.isSwamped(r.newest())
+}
+
 // awaitDrain returns when a replica is no longer swamped, or lacks little, or the flushes of its backlog do not come.
 func (s *Server) awaitDrain(r *replica) {
 	defer r.swamped.Store(false)
@@ -59,7 +66,7 @@ func (s *Server) awaitDrain(r *replica) {
 			moved = time.Now()
 		}
 		left := awaitDrainFor - time.Since(moved)
-		if left <= 0 || !s.Swamped(v.cp, r.kind, v.low) || !s.lacksMuch(r) || !round.Wait(r.life, changed, left) {
+		if left <= 0 || !s.isSwamped(v) || !s.lacksMuch(r) || !round.Wait(r.life, changed, left) {
 			return
 		}
 	}

@@ -10,9 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
+	"pail/internal/compact/compacttest"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
+	"pail/internal/store/segment"
 )
 
 // other is a replica on another node, which flushes only when the test does.
@@ -175,7 +177,7 @@ func TestAReplicaThatIsTakenAwayBeforeItHasLoadedSoonStops(t *testing.T) {
 
 // startSwamped starts a Server whose replica counts as swamped until its watermark moves.
 func (g *rig) startSwamped() {
-	g.config.Swamped = func(_ *catalog.Checkpoint, _ signal.Kind, watermark uint64) bool { return watermark == 0 }
+	g.config.Swamped = func(_ *catalog.Checkpoint, watermark uint64) bool { return watermark == 0 }
 	for range longTail {
 		g.write()
 	}
@@ -198,6 +200,26 @@ func TestASwampedReplicaLoadsNothingEvenForAScanAndServesOnceItsBacklogIsFlushed
 		require.Equal(t, []State{Serving}, g.states())
 		g.sees(upTo(longTail + 1)...)
 		require.Zero(t, g.gets.records.Load())
+	})
+}
+
+func TestMetricsLoadALongBacklogAtOnceAndRefuseScansMeanwhile(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		adding := make(chan struct{})
+		g.signal.meet = func(string) error {
+			<-adding
+			return nil
+		}
+		g.config.Owns = func(k signal.Kind, _ catalog.Shard) bool { return k == signal.Metrics }
+		g.config.Fetch = func(context.Context, commit.ID, segment.Ranges, bool) (segment.Slice, error) {
+			return segment.Slice{signal.Metrics: compacttest.SliceOf(row{Tenant: "a"})[kind]}, nil
+		}
+		g.startSwamped()
+		_, err := g.Scan(g.life, Request{Tenant: "a", Kind: signal.Metrics, Keys: keys.All, Snapshot: g.snapshot(), Timeout: time.Minute})
+		close(adding)
+		require.ErrorIs(t, err, errSwamped)
+		synctest.Wait()
+		require.Equal(t, []State{Serving}, g.states())
 	})
 }
 

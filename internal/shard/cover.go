@@ -77,7 +77,7 @@ func (s *Server) catchUp(ctx context.Context, deadline time.Time, r *replica, te
 		s.arrange()
 		return err
 	}
-	if r.swamped.Load() {
+	if s.worksOffBacklog(r) {
 		sched.From(s.life).Refused("backlog")
 		return errSwamped
 	}

@@ -93,7 +93,7 @@ func (s *Server) newReplica(cp *catalog.Checkpoint, kind signal.Kind, span keys.
 	}
 	r.life, r.stop = context.WithCancel(s.life)
 	v := newVersion(cp, kind, span, cp.BlocksIn(kind, span))
-	r.swamped.Store(s.Swamped != nil && s.Swamped(cp, kind, v.low))
+	r.swamped.Store(kind != signal.Metrics && s.isSwamped(v))
 	r.awaitedEpoch = max(cp.Epoch, v.low+1)
 	if cp.LossSince(v.low) {
 		r.doubtedEpoch = cp.Epoch
