@@ -70,7 +70,8 @@ func TestANodeThatHasSeenEveryShardWholePutsNothingOff(t *testing.T) {
 	r := &recovery{began: time.Now()}
 	r.observe(roster, self)
 	for i := range roster.Shards[signal.Logs] {
-		roster.Shards[signal.Logs][i].Loading = []commit.NodeID{other}
+		roster.Shards[signal.Logs][i].Serving = []commit.NodeID{other}
+		roster.Shards[signal.Logs][i].Loading = []commit.NodeID{self}
 	}
-	require.False(t, r.putsOff(roster, self, signal.Logs, keys.One(39)), "it may be a part of a hot shard")
+	require.False(t, r.putsOff(roster, self, signal.Logs, keys.One(39), false), "it may be a part of a hot shard")
 }

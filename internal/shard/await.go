@@ -11,10 +11,10 @@ import (
 )
 
 // awaitFlushFor is how long a new replica waits for each flush. It asks for one, which takes a few seconds.
-const awaitFlushFor = 30 * time.Second
+const awaitFlushFor = 12 * time.Second
 
 // awaitDrainFor is how long a swamped replica waits for each flush. The first may be put off until the metrics are served.
-const awaitDrainFor = 8 * awaitFlushFor
+const awaitDrainFor = 4 * time.Minute
 
 var errSwamped = refusal.Unavailable.Errorf("these rows have a long backlog, which is being worked off: try again")
 
@@ -28,9 +28,16 @@ type Others interface {
 
 // FlushesCheaply reports whether a new replica of some keys may as well wait for this node's flush. That is not so if this
 // node has them in a hot shard that was cut into many parts, since it would go through all its chunks for each.
+// Nor is it so while this node refuses scans of them: its flush would be late, and the new replica is needed now.
 func (s *Server) FlushesCheaply(kind signal.Kind, span keys.Range) bool {
 	r := s.find(kind, span)
-	return r == nil || s.has(kind, span) || len(s.Catalog.Current().ShardsIn(kind, r.keys)) <= 2
+	if r == nil {
+		return true
+	}
+	if r.refusals.Load() > 0 {
+		return false
+	}
+	return s.has(kind, span) || len(s.Catalog.Current().ShardsIn(kind, r.keys)) <= 2
 }
 
 // shouldWait reports whether a new replica should leave what it has missed to the next flush, which brings it in blocks for

@@ -11,6 +11,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/compact/compacttest"
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -231,5 +232,16 @@ func TestASwampedReplicaLoadsItsBacklogIfNobodyFlushesIt(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		require.Equal(t, []State{Serving}, g.states())
 		g.sees(upTo(longTail)...)
+	})
+}
+
+func TestNobodyWaitsForTheFlushOfAReplicaThatIsRefusingScans(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		g.start()
+		require.True(t, g.FlushesCheaply(kind, keys.All))
+		g.count(Request{Kind: kind, Keys: keys.All}, sched.ErrFull)
+		require.False(t, g.FlushesCheaply(kind, keys.All))
+		g.Reports()
+		require.True(t, g.FlushesCheaply(kind, keys.All))
 	})
 }
