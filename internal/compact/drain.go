@@ -2,6 +2,7 @@ package compact
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -47,13 +48,14 @@ func (f *Fallback) Swamped(cp *catalog.Checkpoint, watermark uint64) bool {
 // Drain is a query node's Run.
 func (f *Fallback) Drain(ctx context.Context) {
 	ctx = bucket.WithLimit(ctx, bucket.JobLimit)
+	f.draining = true
 	began := time.Now()
 	for ctx.Err() == nil {
 		changed := f.Catalog.Changed()
 		loadsMetrics := time.Since(began) < 5*f.Interval && slices.ContainsFunc(f.Catalog.Roster().Shards[signal.Metrics], unserved)
 		if !loadsMetrics && len(f.swampedShare(f.Catalog.Current())) > 0 {
-			// After each batch it looks again, since shares change, and another node may have moved a watermark.
-			if err := f.turn(ctx, f.swampedShare, 1); err != nil && ctx.Err() == nil {
+			err := f.turn(ctx, f.swampedShare)
+			if err != nil && ctx.Err() == nil && !errors.Is(err, bucket.ErrNotFound) { // what is swept has been flushed by another
 				f.Log.Warn("cannot flush a backlog", "err", err)
 				round.Sleep(ctx, verdictWait)
 			}

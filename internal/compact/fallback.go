@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -52,6 +51,8 @@ type Fallback struct {
 	Interval time.Duration
 	MaxBytes int64
 	Log      *slog.Logger
+
+	draining bool // it runs Drain, and not Run
 }
 
 // Run takes its turns until ctx ends.
@@ -66,7 +67,7 @@ func (f *Fallback) Run(ctx context.Context) {
 		if len(f.due(f.Catalog.Current())) == 0 {
 			continue
 		}
-		if err := f.turn(ctx, f.due, math.MaxInt); err != nil && ctx.Err() == nil {
+		if err := f.turn(ctx, f.due); err != nil && ctx.Err() == nil {
 			f.Log.Warn("cannot flush in place of the query nodes", "err", err)
 		}
 		if isClosed(merged) {
@@ -144,8 +145,9 @@ func (f *Fallback) held(id shardID) bool {
 	return len(holders.Serving)+len(holders.Loading) > 0
 }
 
-// turn flushes the shards that are due up to the stored checkpoint's epoch, or as far as so many batches go.
-func (f *Fallback) turn(ctx context.Context, due func(*catalog.Checkpoint) []*chain, batches int) (failures error) {
+// turn flushes the shards that are due up to the stored checkpoint's epoch. A drainer
+// stops after one batch, and looks again: shares change, and another node may have moved a watermark.
+func (f *Fallback) turn(ctx context.Context, due func(*catalog.Checkpoint) []*chain) (failures error) {
 	// Until the last turn has its verdict, another would only make garbage.
 	if _, err := f.Proposer.Judged(ctx); err != nil {
 		return err
@@ -154,7 +156,7 @@ func (f *Fallback) turn(ctx context.Context, due func(*catalog.Checkpoint) []*ch
 	if err != nil {
 		return err
 	}
-	for chains := due(cp); len(chains) > 0 && batches > 0 && f.awaitSpareCPU(ctx, chains[0].kind); batches-- {
+	for chains := due(cp); len(chains) > 0 && f.awaitSpareCPU(ctx, chains[0].kind); {
 		var shards [signal.Kinds][]catalog.Shard
 		for _, c := range chains {
 			shards[c.kind] = append(shards[c.kind], catalog.Shard{Keys: c.keys, Watermark: c.next()})
@@ -171,6 +173,9 @@ func (f *Fallback) turn(ctx context.Context, due func(*catalog.Checkpoint) []*ch
 			return err != nil || c.next() == cp.Epoch
 		})
 		batch.Release()
+		if f.draining {
+			break
+		}
 	}
 	return failures
 }
@@ -191,7 +196,7 @@ func (f *Fallback) extend(ctx context.Context, began *catalog.Checkpoint, c *cha
 			return errOvertaken
 		}
 		pace := ctx
-		if !late(cp.Epoch-c.next(), f.Interval) {
+		if !late(cp.Epoch-c.next(), f.Interval) || sched.From(ctx).Starved() {
 			pace = sched.Unhurried(ctx)
 		}
 		to, err := f.Proposer.proposeFlush(pace, batch, c.shardID, c.next(), f.MaxBytes)
@@ -226,16 +231,17 @@ func (w withoutHoles) Finished(ctx context.Context, kind signal.Kind, r keys.Ran
 // So while they are late, work on another signal that has met a shortage waits for them, for two intervals at most.
 func (f *Fallback) awaitSpareCPU(ctx context.Context, kind signal.Kind) bool {
 	var starved time.Time
-	for {
+	for !f.draining { // reads wait for a drain, and a query node may be starved for good
 		if sched.From(ctx).Starved() {
 			starved = time.Now()
 		} else if kind == signal.Metrics || time.Since(starved) > 2*f.Interval || !f.unheldMetricsAreLate() {
-			return ctx.Err() == nil
+			break
 		}
 		if !round.Sleep(ctx, CheckpointInterval) {
-			return false
+			break
 		}
 	}
+	return ctx.Err() == nil
 }
 
 func (f *Fallback) unheldMetricsAreLate() bool {

@@ -43,6 +43,10 @@ func (p poisonedFlush) Flush(ctx context.Context, r keys.Range, chunks []signal.
 }
 
 func withIngester(t *testing.T, test func(t *testing.T, in *ingester)) {
+	withFallback(t, (*compact.Fallback).Run, test)
+}
+
+func withFallback(t *testing.T, run func(*compact.Fallback, context.Context), test func(t *testing.T, in *ingester)) {
 	twoNodes(t, func(t *testing.T, a, b *node) {
 		in := &ingester{node: a, leader: b}
 		in.place(catalog.Replicas{})
@@ -59,7 +63,7 @@ func withIngester(t *testing.T, test func(t *testing.T, in *ingester)) {
 			Interval: flushInterval, MaxBytes: 1 << 20, Log: log,
 		}
 		f.Merger = compact.NewMerger(f.Proposer, signals, compact.MergerOptions{Mine: f.Merges, Defers: f.Defers})
-		background(t, func(ctx context.Context) { f.Run(scheduler.Context(ctx)) })
+		background(t, func(ctx context.Context) { run(f, scheduler.Context(ctx)) })
 		test(t, in)
 	})
 }
@@ -221,5 +225,38 @@ func TestAnIngesterGivesUpNoRowsThatAReplicaMayStillHave(t *testing.T) {
 		in.run(time.Minute)
 		require.Len(t, in.Refresh().Holes, 1)
 		require.Equal(t, in.written, in.leader.Rows())
+	})
+}
+
+func TestAQueryNodeDrainsOnlyALongBacklogThatNobodyServesAndGoesOnThoughItIsStarved(t *testing.T) {
+	withFallback(t, (*compact.Fallback).Drain, func(t *testing.T, in *ingester) {
+		place := func(holders catalog.Replicas) {
+			in.place(holders)
+			in.Enrol(func(r *catalog.Roster) {
+				r.Members = []catalog.Member{{Writer: commit.Writer{Node: ingesterID}, Query: true}}
+			})
+		}
+		in.lateness.Store(int64(time.Second))
+		place(catalog.Replicas{})
+		in.run(3 * time.Minute)
+		require.Empty(t, in.Keys(block.Folder), "so few commits are better loaded")
+
+		place(served)
+		for i := range 4200 {
+			r := aged(in.leader.Random(), 0)
+			in.written = append(in.written, r)
+			if in.leader.Write(r); i%100 == 0 {
+				in.leader.Checkpoint()
+			}
+		}
+		in.run(time.Minute)
+		require.Empty(t, in.Keys(block.Folder), "the replica flushes it from memory")
+
+		place(catalog.Replicas{})
+		in.run(20 * time.Second)
+		cp := in.Refresh()
+		watermark, _ := cp.Watermarks(compacttest.Kind, keys.All)
+		require.Less(t, cp.Epoch-watermark, uint64(47))
+		require.Equal(t, slices.SortedFunc(slices.Values(in.written), row.Compare), in.leader.Rows())
 	})
 }
