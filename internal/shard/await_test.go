@@ -241,6 +241,7 @@ func TestNobodyWaitsForTheFlushOfAReplicaThatIsRefusingScans(t *testing.T) {
 		require.True(t, g.FlushesCheaply(kind, keys.All))
 		g.count(Request{Kind: kind, Keys: keys.All}, sched.ErrFull)
 		require.False(t, g.FlushesCheaply(kind, keys.All))
+		time.Sleep(reviewEvery)
 		g.Reports()
 		require.True(t, g.FlushesCheaply(kind, keys.All))
 	})
