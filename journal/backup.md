@@ -90,9 +90,17 @@ So backups cost the p99 nothing that shows in 100 s. The old build's runs were l
 The likely cause is the count of missing rows, which then made two strong reads for each instance, eight at a time. In a run of 45 s that was given the time, the audit and the count took 4.6 minutes.
 That run restored in 1.6 s, and lacked 0 of 16,156,093 rows. The run of 70 s shared its machine with tests and had a p99 of 4.9 s, which was not explained.
 
+## Three faults that a tester found
+
+**A backup that compaction outran went on for 12 minutes, in silence.** The rounds were suspected first, but they are bounded. With 1 s added to each request, and a flush every second, a backup printed nothing for 600 s and never reached its first copy.
+Its survey read a lane's end, then the checkpoint, found that compaction had passed that end, and began again. A node's survey has its query's deadline, and this one had none. It now gives up after five passes, and so does a read of the catalog that has timed out five times.
+The progress also says when a round has come no closer. To let such a survey end by trusting a later checkpoint was not built, since it would change the proof of every strong read.
+
+**A backup that was paused for 30 s blamed the store.** Every command gives up on a call that has had no reply for as long as an attempt may take, and that time went on during the pause. A call now counts only the time for which it meant to sleep, so this holds for all commands.
+
+**A salvage claimed 476 losses, and had lost nothing.** A snapshot had been copied over its store, with the checkpoint and the witness. The commits that were flushed and swept since then looked lost, and nothing that is left says which blocks hold them: a copy that lacks one of those blocks looks the same.
+So if the source has blocks that are later than every checkpoint, a missing commit now gets `MAY LOSE`, and a run of them gets one line. This showed only if each lane had a slot that the checkpoint had not counted. Otherwise the salvage saw the gap, and trusted no checkpoint.
+
 ## What is left
 
-- A backup that compaction outran went on for 12 minutes, and neither ended nor said that it could not keep up.
-- A backup that is paused for about 30 s fails, and its message blames the store.
-- The salvage of a snapshot that was copied over a live store can say that it loses rows when it loses none.
 - Spans in a backup have no way back into a live store.

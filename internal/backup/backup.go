@@ -43,6 +43,8 @@ const patience = 5
 // ErrOutrun means that the store changes faster than it can be copied.
 var ErrOutrun = errors.New("the backup cannot keep up with the store")
 
+const outrunAdvice = "Run the backup closer to the buckets, or on a faster link. It will go on from what it has copied"
+
 // Options configures Run.
 type Options struct {
 	// A backup is dropped once it is not among the KeepLast newest, and is older than KeepFor. If both are zero, none is.
@@ -192,9 +194,9 @@ func (b *backer) copyInRounds(ctx context.Context, objects *pool) (*manifest, er
 			least = c.blockBytes
 			stalled = -1
 		}
+		b.meter.change(func(p *Progress) { p.Stalled = stalled + 1 })
 	}
-	return nil, fmt.Errorf("%w: in %d rounds, compaction has each time deleted objects before they were copied. "+
-		"Run the backup closer to the buckets, or on a faster link. It will go on from what it has copied", ErrOutrun, b.meter.now.Round)
+	return nil, fmt.Errorf("%w: in %d rounds, compaction has each time deleted objects before they were copied. %s", ErrOutrun, b.meter.now.Round, outrunAdvice)
 }
 
 func (b *backer) round(ctx context.Context, c *copier, objects *pool) (*manifest, error) {
@@ -207,7 +209,9 @@ func (b *backer) round(ctx context.Context, c *copier, objects *pool) (*manifest
 		return nil, err
 	}
 	image, err := persist(ctx, func() (*catalog.Image, error) { return b.catalog.Image(ctx, b.Random) })
-	if err != nil {
+	if errors.Is(err, catalog.ErrOutrun) {
+		return nil, fmt.Errorf("%w: %w. %s", ErrOutrun, err, outrunAdvice)
+	} else if err != nil {
 		return nil, err
 	}
 	now := slices.MaxFunc([]time.Time{time.Now(), image.Stored}, time.Time.Compare) // this machine's clock may be behind
@@ -219,12 +223,13 @@ func (b *backer) round(ctx context.Context, c *copier, objects *pool) (*manifest
 }
 
 // persist repeats a read of the catalog that has timed out, as it does when this process is paused. The client's other calls go on by themselves.
-func persist[T any](ctx context.Context, read func() (T, error)) (T, error) {
-	for {
-		if value, err := read(); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+func persist[T any](ctx context.Context, read func() (T, error)) (value T, err error) {
+	for range patience {
+		if value, err = read(); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return value, err
 		}
 	}
+	return value, fmt.Errorf("%w: %d reads of its catalog have timed out. %s", ErrOutrun, patience, outrunAdvice)
 }
 
 // judge returns the flawed objects that compaction has not swept. It fails if the round before could not read one of them either.

@@ -104,12 +104,53 @@ func TestABackupThatCannotKeepUpSaysSo(t *testing.T) {
 	for _, folder := range []string{segment.Folder, block.Folder} {
 		withRig(t, func(t *testing.T, r *rig) {
 			r.fill()
-			_, err := r.tryBackUp(t.Context(), r.overtaking(folder, 1000), r.backups, backup.Options{})
+			var said string
+			tell := func(p backup.Progress) { said += p.String() + "\n" }
+			_, err := r.tryBackUp(t.Context(), r.overtaking(folder, 1000), r.backups, backup.Options{Progress: tell})
 			require.ErrorIs(t, err, backup.ErrOutrun)
+			assert.Contains(t, said, "It is not keeping up with compaction, and gives up after 4 more rounds")
 			_, err = r.tryRestore(t.Context(), r.empty(), backup.RestoreOptions{})
 			assert.ErrorIs(t, err, backup.ErrNoBackup)
 		})
 	}
+}
+
+// Far from the bucket, each read of the checkpoint shows that compaction has passed what the survey has just found.
+func TestABackupWhoseSurveyIsOutrunSaysSo(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.fill()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		turn := make(chan struct{}, 1)
+		far := r.connect(watched{r.Bucket, func(_, key string) {
+			turn <- struct{}{}
+			defer func() { <-turn }()
+			if key == catalog.CheckpointKey && ctx.Err() == nil {
+				r.churn()
+			}
+		}})
+		_, err := r.tryBackUp(ctx, far, r.backups, backup.Options{})
+		cancel()
+		time.Sleep(time.Minute) // for the reads that lost their races
+		require.ErrorIs(t, err, backup.ErrOutrun)
+	})
+}
+
+func TestABackupThatNeverReadsTheCatalogInTimeSaysSo(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.fill()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		var begun atomic.Bool
+		far := r.connect(watched{r.Bucket, func(_, key string) {
+			if key == catalog.CheckpointKey && begun.Load() {
+				time.Sleep(time.Minute)
+			}
+		}})
+		_, err := r.tryBackUp(ctx, far, r.backups, backup.Options{Progress: func(backup.Progress) { begun.Store(true) }})
+		time.Sleep(2 * time.Minute)
+		require.ErrorIs(t, err, backup.ErrOutrun)
+	})
 }
 
 func TestNoBackupIsMadeOfADamagedObject(t *testing.T) {

@@ -26,14 +26,20 @@ func (a Amount) String() string {
 type Progress struct {
 	Round  int
 	Copied Amount
+	// Stalled is how many rounds in a row compaction has outrun, and that have come no closer to the end.
+	Stalled int
 	// These are what is left of this round.
 	CommitsLeft    int
 	BlockBytesLeft int64
 }
 
 func (p Progress) String() string {
-	return fmt.Sprintf("round %d: copied %s, with %s commits and %s of blocks to go",
+	text := fmt.Sprintf("round %d: copied %s, with %s commits and %s of blocks to go",
 		p.Round, p.Copied, humanize.Comma(int64(p.CommitsLeft)), humanize.IBytes(uint64(p.BlockBytesLeft)))
+	if p.Stalled > 0 {
+		text += fmt.Sprintf(". It is not keeping up with compaction, and gives up after %d more rounds unless it gains", patience-p.Stalled)
+	}
+	return text
 }
 
 // meter keeps the Progress of one command.

@@ -192,6 +192,17 @@ func (v *inventory) hasBlocksOf(c *catalog.Remnant) bool {
 	return true
 }
 
+// hasLaterBlocks reports whether the bucket has a block that no checkpoint names, or knows to be garbage.
+func (v *inventory) hasLaterBlocks() bool {
+	for id, e := range v.blocks {
+		knows := func(c *catalog.Remnant) bool { return c.Block(id) != nil || compact.Garbage(c.Checkpoint, e.Key) }
+		if !slices.ContainsFunc(v.remains.All(), knows) {
+			return true
+		}
+	}
+	return false
+}
+
 // mayBeMergedFrom reports whether a block has all the keys, times and tenants of another, and as many rows.
 func mayBeMergedFrom(merged, input *catalog.Block) bool {
 	return merged.Kind == input.Kind && merged.Keys.Covers(input.Keys) && merged.MinTime <= input.MinTime && input.MaxTime <= merged.MaxTime &&

@@ -220,7 +220,7 @@ func (v *inventory) takeStray(slot commit.ID, rec commit.Record) {
 		v.found.Holes.Add(h)
 	}
 	if len(holes) == 0 {
-		v.step.Losses = append(v.step.Losses, Loss{What: "the writes of commit " + slot.String() + ", unless they are in blocks", OtherTenants: true})
+		v.step.Losses = append(v.step.Losses, Loss{What: "the writes of commit " + slot.String(), Unsure: true, OtherTenants: true})
 	}
 }
 

@@ -171,7 +171,7 @@ func (p *repurger) flushLane(ctx context.Context, lane *catalog.FoundLane) error
 		}
 	}
 	if unread {
-		p.inv.step.Losses = append(p.inv.step.Losses, Loss{What: "some writes of lane " + lane.Lane.Lane.String() + ", unless they are in blocks", OtherTenants: true})
+		p.inv.step.Losses = append(p.inv.step.Losses, Loss{What: "some writes of lane " + lane.Lane.Lane.String(), Unsure: true, OtherTenants: true})
 	}
 	return p.flush(ctx, rows, lifted)
 }

@@ -51,6 +51,9 @@ func (m *mender) mendSlot(ctx context.Context, step Step, slot commit.ID) error 
 // its first bytes there, and if it is swept meanwhile it is swept again.
 func (m *mender) replaceSlot(ctx context.Context, step Step, rec commit.Record) error {
 	m.done[rec.Key()] = true
+	for i := range step.Losses {
+		step.Losses[i].Unsure = m.wentOn
+	}
 	return m.take(step, func() error {
 		if len(step.Losses) > 0 {
 			if err := m.edit(ctx, (*catalog.Checkpoint).NoteLoss); err != nil {

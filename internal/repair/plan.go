@@ -1,8 +1,10 @@
 package repair
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"pail/internal/base/report"
+	"pail/internal/store/commit"
 )
 
 // Plan is what a repair would do, or has done.
@@ -22,10 +25,12 @@ type Plan struct {
 
 // Step mends one object.
 type Step struct {
-	Key    string `json:"key"`
-	Why    string `json:"why"`
-	Action string `json:"action"`
-	Losses []Loss `json:"losses,omitempty"`
+	Key string `json:"key"`
+	// Through, unless it is empty, is the last of a lane's slots from Key on that all took the same step.
+	Through string `json:"through,omitempty"`
+	Why     string `json:"why"`
+	Action  string `json:"action"`
+	Losses  []Loss `json:"losses,omitempty"`
 	// UnknownLosses means that nothing is left to show whether Losses has them all.
 	UnknownLosses bool `json:"unknown_losses,omitempty"`
 	// Advice is what the operator must know or do afterwards.
@@ -34,7 +39,9 @@ type Step struct {
 
 // Loss is the most that is given up. Some of it may survive in other objects. What cannot be known is left out.
 type Loss struct {
-	What   string `json:"what"`
+	What string `json:"what"`
+	// Unsure means that the rows may all be in blocks, and that nothing is left to tell.
+	Unsure bool   `json:"unsure,omitempty"`
 	Signal string `json:"signal,omitempty"`
 	Keys   string `json:"keys,omitempty"`
 	// Tenants may be affected, and with OtherTenants so may some that cannot be named.
@@ -66,6 +73,7 @@ func (l Loss) String() string {
 	add(len(distinct) > 0, "tenants %s", strings.Join(distinct, " "))
 	add(len(l.Indistinct) > 0, "perhaps of %s, which the catalog cannot tell apart", strings.Join(l.Indistinct, " or "))
 	add(l.OtherTenants, "perhaps of tenants that cannot be named")
+	add(l.Unsure, "unless compaction had moved that to blocks, which are kept")
 	return strings.Join(parts, ", ")
 }
 
@@ -77,12 +85,39 @@ func (p *Plan) Losses() (all []Loss) {
 	return all
 }
 
+// joinSlots makes one step of each run of equal ones for a lane's successive slots. Compaction may have swept thousands.
+func (p *Plan) joinSlots() {
+	joined := p.Steps[:0]
+	for _, s := range p.Steps {
+		if n := len(joined); n > 0 && joined[n-1].goesOnWith(s) {
+			joined[n-1].Through = s.Key
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	p.Steps = joined
+}
+
+func (s Step) goesOnWith(next Step) bool {
+	lane, seq, isSlot := commit.ParseKey(commit.CommitsFolder, cmp.Or(s.Through, s.Key))
+	s.Key, s.Through = commit.ID{Lane: lane, Seq: seq + 1}.Key(), ""
+	return isSlot && len(s.Losses) > 0 && s.Losses[0].Unsure && reflect.DeepEqual(s, next)
+}
+
 // PrintSteps prints each step with its losses, and the damage that cannot be mended.
 func (p *Plan) PrintSteps(w *report.Printer) {
 	for _, s := range p.Steps {
-		w.Line("DAMAGED %s: %s\n  mend: %s", s.Key, s.Why, s.Action)
+		keys := s.Key
+		if s.Through != "" {
+			keys = fmt.Sprintf("each of %s to %s", s.Key, s.Through)
+		}
+		w.Line("DAMAGED %s: %s\n  mend: %s", keys, s.Why, s.Action)
 		for _, loss := range s.Losses {
-			w.Line("  LOSES: %s", loss)
+			if loss.Unsure {
+				w.Line("  MAY LOSE: %s", loss)
+			} else {
+				w.Line("  LOSES: %s", loss)
+			}
 		}
 		for _, advice := range s.Advice {
 			w.Line("  note: %s", advice)
@@ -95,10 +130,11 @@ func (p *Plan) PrintSteps(w *report.Printer) {
 
 // Summary says in a few words what the steps lose.
 func (p *Plan) Summary() string {
-	if n := len(p.Losses()); n > 0 {
-		return fmt.Sprintf("Losses: %d", n)
+	all := p.Losses()
+	if sure := slices.DeleteFunc(p.Losses(), func(l Loss) bool { return l.Unsure }); len(sure) > 0 {
+		return fmt.Sprintf("Losses: %d", len(sure))
 	}
-	if slices.ContainsFunc(p.Steps, func(s Step) bool { return s.UnknownLosses }) {
+	if len(all) > 0 || slices.ContainsFunc(p.Steps, func(s Step) bool { return s.UnknownLosses }) {
 		return "Nothing is left to show whether rows are missing"
 	}
 	return "No loss was found"

@@ -58,7 +58,9 @@ func Run(ctx context.Context, client *bucket.Client, opt Options) (*Plan, error)
 func Salvage(ctx context.Context, client *bucket.Client, signals func(*keys.Hasher) signal.Set, random func() uint64) (*Plan, error) {
 	r := newRepairer(client, Options{Apply: true, Signals: signals, Random: random})
 	r.salvaging = true
-	return r.run(ctx)
+	plan, err := r.run(ctx)
+	plan.joinSlots()
+	return plan, err
 }
 
 func newRepairer(client *bucket.Client, opt Options) *repairer {
@@ -99,9 +101,11 @@ type repairer struct {
 	client    *bucket.Client
 	plan      Plan
 	salvaging bool
-	rebuilt   bool            // whether a new catalog has been stored
-	acted     bool            // in this pass
-	sound     map[string]bool // the blocks that need not be read again
+	rebuilt   bool // whether a new catalog has been stored
+	// wentOn says that a salvage has met blocks that are later than every checkpoint. They may hold any commit that it misses.
+	wentOn bool
+	acted  bool            // in this pass
+	sound  map[string]bool // the blocks that need not be read again
 }
 
 // take adds a step to the plan, and does it if the plan is to be applied.
@@ -300,6 +304,7 @@ func (r *repairer) rebuild(ctx context.Context, store catalog.Store, signals sig
 	next := remains.Rebuild(inv.found, r.Random)
 	if r.salvaging {
 		inv.damaged = nil
+		r.wentOn = r.wentOn || inv.hasLaterBlocks()
 	}
 	for _, b := range inv.damaged {
 		inv.advise("%s", b.advice())

@@ -16,6 +16,7 @@ import (
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
+	"pail/internal/store/segment"
 )
 
 // operators counts the processes that salvage, each of which needs a seed of its own.
@@ -100,5 +101,44 @@ func TestASalvageKeepsTheRowsThatASoundCatalogDoesNotName(t *testing.T) {
 		require.Len(t, compacttest.Start(t, n.Bucket, 2).Rows(), 1)
 		salvage(t, n)
 		assert.Len(t, slices.Compact(n.Rows()), 2)
+	})
+}
+
+// The snapshot's checkpoint and witness know nothing of the commits that have since been flushed and swept.
+func TestASalvageOfASnapshotThatWasCopiedOverItsStoreClaimsNoLoss(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		n.Write(row(0))
+		n.Compact()
+		n.Sweep()
+		n.Write(row(1))
+		n.Checkpoint()
+		n.Flush()
+		n.Write(row(2)) // so each lane has a slot that the checkpoint has not counted, and its gap lies further on
+		old := snapshot{}.take(n, "")
+		n.Checkpoint()
+		for i := range uint64(18) {
+			n.Write(row(3 + i))
+		}
+		n.Compact()
+		n.Sweep()
+		n.Write(row(21))
+		old.copyOver(n)
+		text := textOf(t, salvage(t, n))
+		assert.Len(t, slices.Compact(n.Rows()), 22)
+		assert.NotContains(t, text, "LOSES")
+		assert.Contains(t, text, "Nothing is left to show whether rows are missing")
+		assert.Equal(t, 2, strings.Count(text, "MAY LOSE"), "once for the swept commits, and once for the last, whose record is spared")
+	})
+}
+
+func TestASalvageSaysThatItLosesACommitWhichNoBlockCanHold(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		n.Write(row(0))
+		n.Compact()
+		n.Sweep()
+		n.Write(row(1))
+		segments := n.Keys(segment.Folder)
+		require.NoError(t, n.Client.Delete(t.Context(), segments[len(segments)-1:]))
+		assert.Contains(t, textOf(t, salvage(t, n)), "LOSES: a section of the segment")
 	})
 }

@@ -38,6 +38,18 @@ type Watch struct {
 type callState struct {
 	began  time.Time
 	listed bool
+	// waited is how long it has slept up to asleepSince. That leaves out the time by which it woke late, as in a paused process.
+	waited      time.Duration
+	asleepSince time.Time
+	sleepsFor   time.Duration
+}
+
+// sleep notes that the call is about to wait for up to some time, and returns that.
+func (s *callState) sleep(most time.Duration) time.Duration {
+	now := time.Now()
+	s.waited += min(now.Sub(s.asleepSince), s.sleepsFor)
+	s.asleepSince, s.sleepsFor = now, most
+	return most
 }
 
 // Trouble is a call that is overdue, or has just been denied.
@@ -46,7 +58,7 @@ type Trouble struct {
 	Since time.Time
 	// Err is how its last attempt failed, or nil if all of them hang.
 	Err error
-	// Hopeless means that it has gone on for longer than one attempt ever may.
+	// Hopeless means that it has gone on for longer than one attempt ever may, while the process was running.
 	Hopeless bool
 }
 
@@ -66,7 +78,8 @@ func (t *Trouble) Unwrap() error { return t.Err }
 
 // waiting notes that a call has no definite reply yet.
 func (w *Watch) waiting(state *callState, what call, failure error) {
-	waited := time.Since(state.began)
+	state.sleep(0)
+	waited := state.waited
 	if w == nil || waited < hangTime(what.size)+overdueAfter {
 		return
 	}

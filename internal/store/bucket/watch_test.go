@@ -75,3 +75,30 @@ func TestAWatchTimesEachCallAndNotTheJob(t *testing.T) {
 		})
 	}
 }
+
+// The caller's goroutine stands still for a minute before its second attempt, as it does in a process that is paused.
+func TestAWatchDoesNotBlameTheStoreForAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var watch bucket.Watch
+		store := &sickly{Bucket: bucket.NewMemory()}
+		client := bucket.NewClient(store, bucket.ClientOptions{Watch: &watch})
+		defer time.Sleep(time.Minute) // for the attempts that lost
+		defer client.Close()
+		_, err := client.Get(t.Context(), "other", whole)
+		require.ErrorIs(t, err, bucket.ErrNotFound)
+		attempts, woken := 0, make(chan struct{})
+		nextKey := func() string {
+			if attempts++; attempts == 2 {
+				time.Sleep(time.Minute)
+				close(woken)
+			}
+			return "stuck"
+		}
+		go func() { _, _ = client.PutAny(t.Context(), 1, nextKey, nil) }()
+		<-woken
+		time.Sleep(20 * time.Second)
+		assert.False(t, watch.Trouble().Hopeless)
+		time.Sleep(15 * time.Second)
+		assert.True(t, watch.Trouble().Hopeless)
+	})
+}

@@ -15,6 +15,9 @@ import (
 	"pail/internal/store/commit"
 )
 
+// imagePasses bounds the survey of an image, which has no deadline, and may be made far from the bucket.
+const imagePasses = 5
+
 // Image is a store's identity and catalog at one moment, with every lane closed where it then ended.
 // With the blocks, records and segments that it names, it is a whole store that no node has ever run on.
 type Image struct {
@@ -23,9 +26,9 @@ type Image struct {
 }
 
 // Image returns one that holds every write which was acknowledged before the call. It writes nothing.
-// It leaves out the proposals that no checkpoint has judged, so that work is done again.
+// It leaves out the proposals that no checkpoint has judged, so that work is done again. It may fail with ErrOutrun.
 func (c *Catalog) Image(ctx context.Context, random func() uint64) (*Image, error) {
-	base, sightings, err := (&Survey{Catalog: c}).Run(ctx, commit.Ingest)
+	base, sightings, err := (&Survey{Catalog: c, Passes: imagePasses}).Run(ctx, commit.Ingest)
 	if err != nil {
 		return nil, err
 	}
