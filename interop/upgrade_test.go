@@ -47,6 +47,13 @@ type upgraded struct {
 	newest time.Time
 }
 
+func newUpgraded(t *testing.T, newest time.Time) *upgraded {
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	client := &http.Client{Transport: &http.Transport{Protocols: protocols}}
+	return &upgraded{T: t, Rand: rand.New(rand.NewPCG(*drawnSeed, 0)), client: client, newest: newest.Truncate(time.Second)}
+}
+
 func compressed(encoding string, body []byte) []byte {
 	var out bytes.Buffer
 	var w io.WriteCloser
@@ -132,6 +139,8 @@ func (u *upgraded) series(path, query string) (all []string) {
 	return all
 }
 
+var drawnLevels = []string{"unknown", "debug", "info", "warn", "error"}
+
 // rows returns what the node shows of the drawn rows, by question.
 func (u *upgraded) rows() map[string][]string {
 	const drawn = `{service_name="drawn"}`
@@ -141,7 +150,7 @@ func (u *upgraded) rows() map[string][]string {
 		"samples": u.series("/api/v1/query", `{__name__=~"drawn.+|target_info"}[1h]`),
 		"deltas":  u.series("/api/v1/query", `sum(sum_over_time(drawn_sum_Delta_total[1h]))`),
 	}
-	for _, level := range []string{"unknown", "debug", "info", "warn", "error"} {
+	for _, level := range drawnLevels {
 		rows[level] = u.lines(drawn+` | detected_level="`+level+`"`, u.newest.Add(time.Second))
 	}
 	var traces struct {
@@ -189,10 +198,7 @@ func TestWhatTheLastReleaseStoredCountsOnceWhenItIsSentAgain(t *testing.T) {
 	t.Parallel()
 	pail, _ := launchtest.Binaries(t)
 	bucket := "file://" + t.TempDir()
-	protocols := new(http.Protocols)
-	protocols.SetUnencryptedHTTP2(true)
-	u := &upgraded{T: t, Rand: rand.New(rand.NewPCG(*drawnSeed, 0)), newest: time.Now().Add(-time.Second).Truncate(time.Second)}
-	u.client = &http.Client{Transport: &http.Transport{Protocols: protocols}}
+	u := newUpgraded(t, time.Now().Add(-time.Second))
 	requests := drawRequests(u.Rand, u.newest, 80)
 
 	stop := u.start(releasedPail, bucket, "--compact-interval", "1s")
@@ -230,4 +236,50 @@ func TestWhatTheLastReleaseStoredCountsOnceWhenItIsSentAgain(t *testing.T) {
 	require.Equal(t, want, u.rows(), "just after the retries")
 	u.awaitBlocks(pail, bucket)
 	require.Equal(t, want, u.rows(), "with the retries in blocks")
+}
+
+// datedRows is rows without the levels of the lines that had no time, since their retries may be found under another.
+func (u *upgraded) datedRows(began time.Time) map[string][]string {
+	rows := u.rows()
+	delete(rows, "levels")
+	for _, level := range drawnLevels {
+		rows[level] = slices.DeleteFunc(rows[level], func(line string) bool {
+			var nanos int64
+			_, err := fmt.Sscan(line, &nanos)
+			require.NoError(u, err)
+			return began.UnixNano() <= nanos && nanos <= time.Now().UnixNano()
+		})
+	}
+	return rows
+}
+
+func TestARetryAcrossTheUpgradeCountsOnceThoughItsSendersClockIsAhead(t *testing.T) {
+	for ahead, flushEvery := range map[time.Duration]string{8 * time.Minute: "30m", 14 * time.Hour: "1s"} {
+		t.Run(fmt.Sprint(ahead), func(t *testing.T) {
+			t.Parallel()
+			pail, _ := launchtest.Binaries(t)
+			bucket := "file://" + t.TempDir()
+			began := time.Now()
+			u := newUpgraded(t, began.Add(ahead))
+			requests := drawRequests(u.Rand, u.newest, 20)
+			stop := u.start(releasedPail, bucket, "--compact-interval", flushEvery)
+			for _, r := range requests {
+				u.send(r)
+			}
+			if flushEvery == "1s" {
+				u.awaitBlocks(releasedPail, bucket)
+			}
+			want := u.datedRows(began)
+			stop()
+
+			u.start(pail, bucket)
+			for _, r := range requests {
+				for _, single := range r.singly {
+					u.send(single)
+				}
+				u.send(r)
+			}
+			require.Equal(t, want, u.datedRows(began))
+		})
+	}
 }

@@ -47,7 +47,7 @@ That is the bug logs-10 again, whose cure reads every copy of the old rows.
 | Reject the point | It keeps nothing |
 | Rename it in points that are dated after the upgrade | Chosen |
 
-The migration notes its time in the checkpoint, after the old nodes have been shut out. What they have stored was sent before that, and so is dated before it, unless its sender's clock is ahead by more than the downtime.
+The migration notes its time in the checkpoint, after the old nodes have been shut out. What they have stored was sent before that, and so is dated before it, unless its sender's clock is ahead by more than the downtime. So the time that is noted is [later than every stored row](bugs/upgrade-1-rows-dated-around-the-upgrade.md).
 A row from before gets the old labels, byte for byte, and any later row gets the new ones. The time is one for all nodes, so a retry after the upgrade counts once too. A new store has no such time.
 Levels use both ways: the new one stays out of the id, so even a line without a time counts once. [upgrade-1](bugs/upgrade-1-rows-dated-around-the-upgrade.md) is what remains.
 

@@ -78,7 +78,7 @@ type Standing struct {
 	Deletions []Deletion
 	// Version is that of the store's deletions.
 	Version uint64
-	// Upgraded is when the store reached format 5, in Unix nanoseconds, or 0 if it began in that.
+	// Upgraded is the latest date that a row from before format 5 may have, in Unix nanoseconds, or 0 if the store began in that.
 	Upgraded int64
 }
 

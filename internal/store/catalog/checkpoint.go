@@ -49,7 +49,7 @@ type Checkpoint struct {
 	Floor uint64
 	// Heir is an epoch from which on no commit is of a build before FormatNumbered, or 0 while none is known.
 	Heir uint64
-	// Upgraded is when the store reached FormatFifth, in Unix nanoseconds, or 0 if it began in that. See signal.Source.Upgraded.
+	// Upgraded is the latest date of a row from before FormatFifth, in Unix nanoseconds, or 0 if the store began in that. See signal.Source.Upgraded.
 	Upgraded int64
 	// Shards, in order, divide each signal's keys.
 	Shards    [signal.Kinds][]Shard

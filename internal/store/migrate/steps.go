@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"pail/internal/signal"
 	"pail/internal/store/catalog"
 )
 
@@ -29,5 +30,22 @@ var amendments = map[catalog.Format][]func(Migration, *catalog.Checkpoint){
 	catalog.FormatFifth: {dropStarRetention, doubtBlocks, noteUpgrade},
 }
 
-// noteUpgrade runs when no older build can store a row any more, so each row that one has stored was sent before the time that it notes.
-func noteUpgrade(_ Migration, next *catalog.Checkpoint) { next.Upgraded = time.Now().UnixNano() }
+const (
+	// unflushedAhead is how much later than the clock, and than every block, a row may be dated that is still in a segment.
+	unflushedAhead = 10 * time.Minute
+	// mostAhead bounds the error of a sender's clock, or one stray row would keep the old labels for years.
+	mostAhead = 24 * time.Hour
+)
+
+// noteUpgrade notes the latest date that a row of an older build may have. None can store one any more, but a sender's clock may be ahead.
+// Too late a date only keeps the old labels for longer, while too early a one lets a retry count twice.
+func noteUpgrade(_ Migration, next *catalog.Checkpoint) {
+	now := time.Now()
+	newest, limit := now.UnixMilli(), now.Add(mostAhead).UnixMilli()
+	for b := range next.Blocks() {
+		if b.Kind != signal.Traces && b.MinTime <= limit {
+			newest = max(newest, min(b.MaxTime, limit))
+		}
+	}
+	next.Upgraded = time.UnixMilli(newest).Add(unflushedAhead).UnixNano()
+}
