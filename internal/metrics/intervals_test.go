@@ -27,6 +27,21 @@ func TestALoneDeltaWhoseStartIsFixedCountsAsInAGraph(t *testing.T) {
 	b.graph("irate(jobs_total[1m])", epoch-36*minute, epoch, 36*minute)
 }
 
+func TestHourlyDeltasHaveTheirTrueRateOrAWarning(t *testing.T) {
+	const hour = 60 * minute
+	var writes []signal.Write
+	for end := int64(epoch - 8*hour); end <= epoch; end += hour {
+		writes = append(writes, process{}.deltas(t, end-hour, end, 3600))
+	}
+	b := benchOf(t, writes)
+	for _, text := range []string{"rate(jobs_total[2h])", "rate(jobs_total[150m])", "irate(jobs_total[3h])"} {
+		b.requireSteady(text, 1, 1e-9, epoch-4*hour, epoch, 7*minute)
+		b.graph(text, epoch-4*hour, epoch, 7*minute)
+	}
+	b.graph("rate(jobs_total[80m])", epoch-4*hour, epoch, 7*minute)
+	require.Equal(t, []float64{3600}, b.warningOf("counts whole where it ends").values("increase(jobs_total[5m])", epoch))
+}
+
 func TestSparseDeltasThatGoThroughEitherServerOfAPairAllCount(t *testing.T) {
 	var writes []signal.Write
 	for _, at := range []int64{30, 50, 80, 100, 120, 150, 160, 170, 180, 220, 230, 250, 300, 320, 330, 340, 350, 390, 430, 460, 480, 530, 570} {

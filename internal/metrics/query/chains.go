@@ -37,6 +37,9 @@ type delta struct {
 	hidden bool
 	// previous ends just where it begins, and next begins just where it ends. Either may be nil.
 	previous, next *delta
+	// long, unless it is zero, is the length of one that claims more than sources.Reach. longPrevious is its previous one, if that is long too.
+	long         float64
+	longPrevious *delta
 
 	chain  int
 	weight float64
@@ -73,18 +76,21 @@ func (l *timeline) begin(deltas []series.Delta) {
 	for i := range deltas {
 		one := &l.all[i]
 		*one = delta{Delta: deltas[i]}
-		if one.Length > sources.Reach { // only some queries would see whether its start is true
-			one.Length = 0
+		if one.Length > sources.Reach {
+			one.long = one.Length
 		}
 		early, late := one.T-int64(math.Ceil(one.Length)), one.T-int64(one.Length)
 		for _, at := range [...]end{{late, true}, {early, true}, {late, false}, {early, false}} {
-			if waiting := free[at]; len(waiting) > 0 && one.Length > 0 {
+			if waiting := free[at]; len(waiting) > 0 && one.Length > 0 && (one.long == 0 || waiting[0].long > 0) {
 				one.previous, waiting[0].next = waiting[0], one
 				if free[at] = waiting[1:]; len(waiting) == 1 {
 					delete(free, at)
 				}
 				break
 			}
+		}
+		if one.long > 0 {
+			one.longPrevious, one.previous, one.Length = one.previous, nil, 0
 		}
 		at := end{one.T, one.previous != nil}
 		free[at] = append(free[at], one)
@@ -99,6 +105,28 @@ func (l *timeline) upTo(t int64) int {
 func (l *timeline) moveTo(after, width int64) {
 	l.after, l.end = after, after+width
 	l.window = l.all[l.upTo(l.after):l.upTo(l.end)]
+	for i := range l.window {
+		if one := &l.window[i]; one.long > 0 {
+			l.judgeLong(one)
+		}
+	}
+}
+
+// judgeLong believes a long delta's start only if the window has another long one just before or after it. Some senders give
+// the start of their process instead, and only some queries would read far enough to see that. Otherwise it counts whole where it ends.
+func (l *timeline) judgeLong(d *delta) {
+	d.previous, d.Length = nil, 0
+	if d.longPrevious != nil && d.longPrevious.T > l.after {
+		d.previous = d.longPrevious
+	}
+	if d.previous != nil || l.followed(d) && d.next.long > 0 {
+		d.Length = d.long
+	}
+}
+
+// hasLoneLong reports whether a long delta counts whole, and no neighbour in the window shows that this is right.
+func (l *timeline) hasLoneLong() bool {
+	return slices.ContainsFunc(l.window, func(d delta) bool { return d.long > d.Length && !l.followed(&d) })
 }
 
 // followed does not look beyond the window, since another query may not see that far.
@@ -150,7 +178,7 @@ func (l *timeline) takeNearest(d *delta) (chain int, gap float64) {
 
 // goesOn reports whether a delta's process had been reporting before it.
 func (l *timeline) goesOn(d *delta) bool {
-	if d.previous != nil {
+	if d.previous != nil || d.Length > sources.Reach {
 		return true
 	}
 	near := l.all[l.upTo(d.T-int64((1+leeway)*d.Length)-1):]

@@ -83,6 +83,9 @@ func (t *term) warnOfSubquery(what string) {
 	t.annotations.Add(fmt.Errorf("%w: %s of a subquery %s: apply it to the selector", annotations.PromQLWarning, t.counterOf.Func.Name, what))
 }
 
+var errLoneLong = fmt.Errorf("%w: a delta of over 30 minutes counts whole where it ends: if its sender exports so seldom, use a window that holds two of them",
+	annotations.PromQLWarning)
+
 // withDeltas returns a function over time that is right for deltas too, given sum_over_time.
 func withDeltas(name string, function, sum promql.FunctionCall) promql.FunctionCall {
 	if !direct.ReadsCounter(name) {
@@ -117,6 +120,9 @@ func withDeltas(name string, function, sum promql.FunctionCall) promql.FunctionC
 		result, notes := sum(vectors, promql.Matrix{d.weighed}, args, h)
 		if name == "rate" && len(result) > 0 {
 			result[0] = divided(result[0], selector.Range.Seconds())
+		}
+		if d.hasLoneLong() {
+			notes.Add(errLoneLong)
 		}
 		return result, notes
 	}
