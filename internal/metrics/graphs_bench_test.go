@@ -104,17 +104,17 @@ func (g *graphed) advance() {
 	}
 }
 
-// ask returns how long an hour's graph takes.
+// ask returns the CPU time of an hour's graph.
 func (g *graphed) ask(scanner signal.Scanner, text string) time.Duration {
 	const step = 15 * second
 	end := g.now / step * step
-	start := time.Now()
+	start := cpuTime()
 	statement, err := query.Parse(query.Query{Text: text, Start: end - 60*minute, End: end, Step: step})
 	require.NoError(g, err)
 	result, err := query.Client{Scanner: scanner, Hasher: hasher, Tenant: tenant}.Evaluate(g.Context(), statement)
 	require.NoError(g, err)
 	require.Empty(g, result.Warnings)
-	return time.Since(start)
+	return cpuTime() - start
 }
 
 func (g *graphed) uncached() onePiece {
@@ -182,9 +182,9 @@ type manyShards struct {
 func (m *manyShards) Pieces(r keys.Range) []keys.Range { return []keys.Range{r, r} }
 
 func (m *manyShards) Scan(ctx context.Context, r keys.Range, request []byte) ([][]byte, error) {
-	start := time.Now()
+	start := cpuTime()
 	replies, err := m.onePiece.Scan(ctx, r, request)
-	m.spent += time.Since(start)
+	m.spent += cpuTime() - start
 	m.bytes = len(replies[0])
 	return slices.Repeat(replies, m.shards), err
 }
