@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"unsafe"
 
 	"pail/internal/base/wire"
 )
@@ -238,14 +239,12 @@ func (c *Codec) decodeFloats(count int, encoded []byte) ([]float64, error) {
 	if form > bitsForm {
 		return nil, wire.ErrMalformed
 	}
-	c.ints, c.floats = resize(c.ints, count), resize(c.floats, count)
-	readInts(&r, c.ints)
+	c.floats = resize(c.floats, count)
 	if form == bitsForm {
-		for i, bits := range c.ints {
-			c.floats[i] = math.Float64frombits(uint64(bits))
-		}
+		readInts(&r, unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(c.floats))), count))
 	} else {
-		toFloats(c.floats, c.ints, powersOfTen[form%withExceptions])
+		readInts(&r, c.floats)
+		divide(c.floats, c.floats, powersOfTen[form%withExceptions])
 	}
 	for form&withExceptions != 0 && len(r.B) > 0 {
 		i, bits := r.Uint(), r.Fixed()

@@ -11,6 +11,8 @@ import (
 type Columns struct {
 	Times  []int64
 	Traits Traits
+	// Interval, unless it is zero, is how far each time is from the next.
+	Interval int64
 	// Rhythm changes whenever Times do. The series of a scrape share one, and so share what follows from it.
 	Rhythm uint64
 
@@ -31,6 +33,7 @@ const (
 	Rising                      // each that is no marker is at least the one before
 	Even                        // no spacing is a tenth longer than another
 	Unpaired                    // no three spacings alternate as those of two senders do. Only sheets find that out
+	Modest                      // each that is no marker is a number, neither -0 nor so large that a formula could overflow
 )
 
 // Values returns all the values.
@@ -49,6 +52,9 @@ func (c *Columns) ValuesAt(places []int32) []float64 {
 	}
 	return c.values
 }
+
+// Packed reports whether some values are not set yet.
+func (c *Columns) Packed() bool { return len(c.packed) > 0 }
 
 // Ended reports whether the last value is a staleness marker.
 func (c *Columns) Ended() bool { return len(c.values) > 0 && isMarker(c.values[len(c.values)-1]) }
@@ -84,7 +90,8 @@ func (c *Columns) begin(points int) {
 	c.values = resize(c.values[:0], points)
 	c.packed = c.packed[:0]
 	c.frames = c.frames[:0]
-	c.Traits = Unmarked | Rising
+	c.Traits = Unmarked | Rising | Modest
+	c.Interval = 0
 }
 
 // setTimes puts times at some place, and reports whether they were there already.
@@ -99,24 +106,51 @@ func (c *Columns) setTimes(at int, times []int64) (same bool) {
 
 // noteValues takes away the traits that some values, or the one before them, contradict.
 func (c *Columns) noteValues(first, end int) {
-	values := c.values
-	for at := first; at < end; at++ {
-		switch f := values[at]; {
-		case at > 0 && f >= values[at-1]:
-		case !isMarker(f):
-			if at > 0 {
-				c.Traits &^= Rising
-			}
-		case at < len(values)-1:
-			c.Traits &^= Unmarked
-		}
+	values, traits := c.values, c.Traits
+	before := math.Inf(-1)
+	if first > 0 && first < end {
+		before = values[first-1]
 	}
+	var falls bool
+	for at := first; at < end; at++ {
+		f := values[at]
+		switch {
+		case isModest(f):
+			if !(f >= before) {
+				falls = true
+			}
+		case !isMarker(f):
+			falls = falls || at > 0 && !(f >= before)
+			traits &^= Modest
+		case at < len(values)-1:
+			traits &^= Unmarked
+		}
+		before = f
+	}
+	if c.Traits = traits; falls {
+		c.Traits &^= Rising
+	}
+}
+
+// isModest compares bits, to rule out the infinities and NaN too.
+func isModest(f float64) bool {
+	const negativeZero, tooLarge = 1 << 63, (1023 + 512) << 52
+	bits := math.Float64bits(f)
+	return bits&^negativeZero < tooLarge && bits != negativeZero
 }
 
 // differences bounds those between the neighbours in a list of integers.
 type differences struct{ least, most int64 }
 
 var noDifferences = differences{math.MaxInt64, 0}
+
+func differencesOf(list []int64) differences {
+	d := noDifferences
+	for i := 1; i < len(list); i++ {
+		d = d.with(list[i] - list[i-1])
+	}
+	return d
+}
 
 func (d differences) join(o differences) differences {
 	return differences{min(d.least, o.least), max(d.most, o.most)}

@@ -21,6 +21,8 @@ type Decoder struct {
 	columns   Columns
 	points    Points
 	overlap   []Float
+	// interleaved says that some part has points between those of another.
+	interleaved bool
 }
 
 // part is encoded points, of which those between two times are wanted.
@@ -55,7 +57,9 @@ func (d *Decoder) Release() {
 
 // Add adds the points of a part between two times. It must not change until the series has been used.
 func (d *Decoder) Add(e Encoded, minTime, maxTime int64) {
-	d.parts = append(d.parts, part{Encoded: e, minTime: minTime, maxTime: maxTime})
+	d.parts = resize(d.parts, len(d.parts)+1)
+	p := &d.parts[len(d.parts)-1] // cut sets the rest
+	p.Encoded, p.minTime, p.maxTime, p.stretch = e, minTime, maxTime, 0
 }
 
 // Bytes returns about the memory that d holds for points.

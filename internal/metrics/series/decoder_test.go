@@ -37,10 +37,13 @@ func TestADecoderGivesTheNormalPointsAndOnlyTrueTraits(t *testing.T) {
 		}
 		all.Normalize()
 		if c := requireFilled(t, &d, &Selector{MinTime: math.MinInt64, MaxTime: math.MaxInt64, Columns: random.IntN(4) > 0}, all); c != nil {
-			seen[c.Traits] = true
+			seen[c.Traits&^Modest] = true
+			if c.Traits&Modest != 0 {
+				seen[Modest] = true
+			}
 		}
 	}
-	require.True(t, seen[Unmarked|Rising|Even] && seen[Unmarked|Rising] && seen[Unmarked|Even] && seen[0])
+	require.True(t, seen[Unmarked|Rising|Even] && seen[Unmarked|Rising] && seen[Unmarked|Even] && seen[0] && seen[Modest])
 }
 
 func requireFilled(t *testing.T, d *Decoder, of *Selector, all Points) *Columns {
@@ -52,6 +55,9 @@ func requireFilled(t *testing.T, d *Decoder, of *Selector, all Points) *Columns 
 	if c := s.Columns; c != nil {
 		require.Zero(t, c.Traits&^traitsOf(all.Floats), all.Floats)
 		require.True(t, c.Rhythm != rhythm || slices.Equal(before, c.Times))
+		for i := 1; i < len(c.Times) && c.Interval != 0; i++ {
+			require.Equal(t, c.Interval, c.Times[i]-c.Times[i-1])
+		}
 		var places []int32
 		for at := len(c.Times) % 7; at < len(c.Times); at += 7 {
 			places = append(places, int32(at))
@@ -105,11 +111,14 @@ func TestValuesThatStayPackedAreThoseThatWereEncoded(t *testing.T) {
 }
 
 func traitsOf(floats []Float) Traits {
-	traits := Unmarked | Rising | Even
+	traits := Unmarked | Rising | Even | Modest
 	shortest, longest := int64(math.MaxInt32), int64(0)
 	for i, f := range floats {
 		if isMarker(f.F) && i < len(floats)-1 {
 			traits &^= Unmarked
+		}
+		if !isMarker(f.F) && !(math.Abs(f.F) < 1e160) {
+			traits &^= Modest
 		}
 		if i == 0 {
 			continue

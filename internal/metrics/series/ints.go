@@ -98,9 +98,9 @@ func appendFrame(dst []byte, frame []int64, least int64) []byte {
 }
 
 // readInts fills v, which is not empty, with what appendInts wrote.
-func readInts(r *wire.Reader, v []int64) differences {
+func readInts[T int64 | float64](r *wire.Reader, v []T) differences {
 	at := r.Int()
-	v[0], v = at, v[1:]
+	v[0], v = T(at), v[1:]
 	if len(v) == 0 {
 		return noDifferences
 	}
@@ -121,7 +121,7 @@ func readInts(r *wire.Reader, v []int64) differences {
 		}
 		bounds = bounds.join(differences{f.least * divisor, (f.least + 1<<min(f.width, 62) - 1) * divisor})
 		f.after = at
-		at = f.unpack(numbers, divisor)
+		at = unpack(&f, numbers, divisor)
 	}
 	r.B = rest
 	return bounds
@@ -140,9 +140,14 @@ type frame struct {
 
 // read moves on to the next frame, which has so many numbers, and returns what follows it.
 func (f *frame) read(b []byte, count int) (rest []byte, ok bool) {
-	change, n := binary.Varint(b)
-	if n <= 0 || n == len(b) {
+	if len(b) < 2 {
 		return nil, false
+	}
+	change, n := int64(b[0]>>1)^-int64(b[0]&1), 1
+	if b[0] >= 0x80 {
+		if change, n = binary.Varint(b); n <= 0 || n == len(b) {
+			return nil, false
+		}
 	}
 	f.least += change
 	f.width = uint(b[n])
@@ -159,38 +164,59 @@ func (f *frame) read(b []byte, count int) (rest []byte, ok bool) {
 }
 
 // fillEvenly fills a list whose differences are all the same, and returns its last number.
-func fillEvenly(numbers []int64, at, difference int64) int64 {
+func fillEvenly[T int64 | float64](numbers []T, at, difference int64) int64 {
+	for ; len(numbers) >= 4; numbers = numbers[4:] {
+		numbers[0], numbers[1], numbers[2], numbers[3] = T(at+difference), T(at+2*difference), T(at+3*difference), T(at+4*difference)
+		at += 4 * difference
+	}
 	for i := range numbers {
 		at += difference
-		numbers[i] = at
+		numbers[i] = T(at)
 	}
 	return at
 }
 
-// unpack fills a list with the frame's first integers, and returns the last of those.
-func (f *frame) unpack(numbers []int64, divisor int64) int64 {
-	at, least, width, packed := f.after, f.least, f.width, f.packed
+// unpack fills a list with a frame's first integers, and returns the last of those. It takes as many from each word as that holds.
+func unpack[T int64 | float64](f *frame, numbers []T, divisor int64) int64 {
+	at, least, width, packed := f.after, f.least*divisor, f.width, f.packed
 	if width == 0 {
-		return fillEvenly(numbers, at, least*divisor)
+		return fillEvenly(numbers, at, least)
 	}
 	mask := uint64(1)<<width - 1
 	var bit uint
-	for ; width <= maxPacked/4 && len(numbers) >= 4; numbers = numbers[4:] {
-		word := binary.LittleEndian.Uint64(packed[bit/8:bit/8+8]) >> (bit % 8)
-		first := at + (int64(word&mask)+least)*divisor
-		word >>= width
-		second := first + (int64(word&mask)+least)*divisor
-		word >>= width
-		third := second + (int64(word&mask)+least)*divisor
-		at = third + (int64(word>>width&mask)+least)*divisor
-		numbers[0], numbers[1], numbers[2], numbers[3] = first, second, third, at
-		bit += 4 * width
+	i := 0
+	if width <= maxPacked/4 {
+		for ; i+4 <= len(numbers); i += 4 {
+			word, four := wordAt(packed, bit), (*[4]T)(numbers[i:])
+			at += int64(word&mask)*divisor + least
+			four[0], word = T(at), word>>width
+			at += int64(word&mask)*divisor + least
+			four[1], word = T(at), word>>width
+			at += int64(word&mask)*divisor + least
+			four[2], word = T(at), word>>width
+			at += int64(word&mask)*divisor + least
+			four[3] = T(at)
+			bit += 4 * width
+		}
+	} else if width <= maxPacked/2 {
+		for ; i+2 <= len(numbers); i += 2 {
+			word, two := wordAt(packed, bit), (*[2]T)(numbers[i:])
+			at += int64(word&mask)*divisor + least
+			two[0] = T(at)
+			at += int64(word>>width&mask)*divisor + least
+			two[1] = T(at)
+			bit += 2 * width
+		}
 	}
-	for i := range numbers {
-		word := binary.LittleEndian.Uint64(packed[bit/8 : bit/8+8])
-		at += (int64(word>>(bit%8)&mask) + least) * divisor
-		numbers[i] = at
+	for ; i < len(numbers); i++ {
+		at += int64(wordAt(packed, bit)&mask)*divisor + least
+		numbers[i] = T(at)
 		bit += width
 	}
 	return at
+}
+
+// wordAt returns the bits from some one on: at least maxPacked of them, and all 64 if it is the first of a byte.
+func wordAt(packed []byte, bit uint) uint64 {
+	return binary.LittleEndian.Uint64(packed[bit/8:bit/8+8:bit/8+8]) >> (bit % 8)
 }

@@ -1,7 +1,6 @@
 package series
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/value"
@@ -85,27 +84,26 @@ func (p *packedPart) unpack(frames []frame) {
 		}
 		return
 	}
-	var numbers [frameLen]int64
+	var numbers [frameLen]float64
 	for at := 1; at < len(p.values); {
 		steps := at + p.skipped - 1
 		first := steps % frameLen
 		end := min(frameLen, first+len(p.values)-at)
-		frames[p.firstFrame+steps/frameLen].unpack(numbers[:end], p.divisor)
-		toFloats(p.values[at:], numbers[first:end], p.unit)
+		unpack(&frames[p.firstFrame+steps/frameLen], numbers[:end], p.divisor)
+		divide(p.values[at:], numbers[first:end], p.unit)
 		at += end - first
 	}
 }
 
-func toFloats(values []float64, ints []int64, unit float64) {
-	values = values[:len(ints)]
+// divide turns whole numbers of some unit into values.
+func divide(values, numbers []float64, unit float64) {
+	values = values[:len(numbers)]
 	if unit == 1 {
-		for i, n := range ints {
-			values[i] = float64(n)
-		}
+		copy(values, numbers)
 		return
 	}
-	for i, n := range ints {
-		values[i] = float64(n) / unit
+	for i, n := range numbers {
+		values[i] = n / unit
 	}
 }
 
@@ -133,22 +131,21 @@ var lanesByWidth = func() (all [maxLaneWidth + 1]lanes) {
 func (f *frame) numberAt(count int, divisor int64) int64 {
 	width, packed := f.width, f.packed
 	end := uint(count) * width
-	wordAt := func(bit uint) uint64 { return binary.LittleEndian.Uint64(packed[bit/8:bit/8+8]) >> (bit % 8) }
 	var sum uint64
 	if minLaneWidth <= width && width <= maxLaneWidth {
 		l := &lanesByWidth[width]
 		bit, stride := uint(0), l.numbers*width
 		for ; bit+stride < end; bit += stride {
-			word := wordAt(bit)
+			word := wordAt(packed, bit)
 			sum += word&l.mask + word>>width&l.mask
 		}
-		word := wordAt(bit) & (1<<((end-bit)%64) - 1)
+		word := wordAt(packed, bit) & (1<<((end-bit)%64) - 1)
 		sum += word&l.mask + word>>width&l.mask
 		sum = sum * l.ones >> ((stride - 2*width) % 64) & (1<<(2*width%64) - 1) // the top lane gets the sum of all
 	} else {
 		mask := uint64(1)<<width - 1
 		for bit := uint(0); bit < end; bit += width {
-			sum += wordAt(bit) & mask
+			sum += wordAt(packed, bit) & mask
 		}
 	}
 	return f.after + (int64(sum)+int64(count)*f.least)*divisor

@@ -34,7 +34,7 @@ func (d *Decoder) fillColumns(of *Selector) (plain bool, err error) {
 		}
 		spacings = spacings.join(timeline.spacings)
 	}
-	if !d.follow() && !d.interleave() {
+	if d.interleaved = !d.follow(); d.interleaved && !d.interleave() {
 		return false, nil
 	}
 	loose := d.Loose.Between(of.MinTime, of.MaxTime).Floats
@@ -144,8 +144,14 @@ func (d *Decoder) fillTimes(loose []Float, spacings differences) bool {
 	if !same {
 		c.Rhythm++
 	}
+	if d.interleaved {
+		spacings = differencesOf(c.Times) // late points may have filled the gaps of a part
+	}
 	if spacings.even() {
 		c.Traits |= Even
+	}
+	if spacings.least == spacings.most {
+		c.Interval = spacings.least
 	}
 	return true
 }
@@ -161,12 +167,12 @@ func (d *Decoder) fillValues(p *part, stride int64) error {
 	}
 	r := wire.Reader{B: p.Values}
 	if form := r.Byte(); form <= maxDecimals {
-		d.codec.ints = resize(d.codec.ints, p.count)
-		if readInts(&r, d.codec.ints).least < 0 {
+		d.codec.floats = resize(d.codec.floats, p.count)
+		if readInts(&r, d.codec.floats).least < 0 {
 			c.Traits &^= Rising
 		}
 		for s := range p.stretchesIn(d.stretches) {
-			toFloats(c.values[s.at:], d.codec.ints[s.first:s.end], powersOfTen[form])
+			divide(c.values[s.at:], d.codec.floats[s.first:s.end], powersOfTen[form])
 		}
 		return r.Done()
 	}
