@@ -34,15 +34,18 @@ func (c *Cell) addToSum(f float64) {
 // addAll is Add for the samples of a line.
 func addAll(op parser.ItemType, cells []Cell, values []float64) {
 	cells = cells[:len(values)]
-	sums := op == parser.SUM || op == parser.AVG
+	if op != parser.SUM && op != parser.AVG {
+		for i, f := range values {
+			if present(f) {
+				cells[i].Add(op, f)
+			}
+		}
+		return
+	}
 	for i, f := range values {
-		switch c := &cells[i]; {
-		case !present(f):
-		case sums: // as Add would, but without a call
+		if c := &cells[i]; present(f) {
 			c.addToSum(f)
 			c.Count++
-		default:
-			c.Add(op, f)
 		}
 	}
 }

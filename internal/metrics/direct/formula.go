@@ -2,7 +2,6 @@ package direct
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"pail/internal/metrics/series"
@@ -11,6 +10,7 @@ import (
 // formula computes a PromQL function over some windows of a series, from a first one on, for a fraction
 // of the cost of calling the engine's function. It gives the same bits. It declines any window
 // that is out of the ordinary, with a result that is not finite. That of an empty window is absent.
+// It declines none of a series whose values are series.Modest.
 type formula func(c *series.Columns, w *windows, first int, results []float64)
 
 // formulaOf returns the formula of a function, or nil. A sparse one looks only at the ends of most windows.
@@ -20,6 +20,14 @@ func formulaOf(function string, width time.Duration) (f formula, sparse bool) {
 		return growth(width.Seconds()).compute, true
 	case "increase":
 		return growth(1).compute, true
+	case "delta":
+		return differences, true
+	case "idelta":
+		return lastDifferences, true
+	case "changes":
+		return changes, false
+	case "present_over_time":
+		return presences, true
 	case "count_over_time":
 		return counts, true
 	case "sum_over_time":
@@ -54,8 +62,16 @@ func counts(_ *series.Columns, w *windows, from int, results []float64) {
 	w.each(from, results, func(first, last int32) float64 { return float64(last - first + 1) })
 }
 
+func presences(_ *series.Columns, w *windows, from int, results []float64) {
+	w.each(from, results, func(_, _ int32) float64 { return 1 })
+}
+
 func sums(c *series.Columns, w *windows, from int, results []float64) {
 	values := c.Values()
+	if running, base := w.runningSums(values, from, len(results)); running != nil {
+		w.each(from, results, func(first, last int32) float64 { return float64(running[last+1-base] - running[first-base]) })
+		return
+	}
 	w.each(from, results, func(first, last int32) float64 {
 		sum, lost := total(values[first : last+1])
 		return sum + lost
@@ -64,6 +80,12 @@ func sums(c *series.Columns, w *windows, from int, results []float64) {
 
 func means(c *series.Columns, w *windows, from int, results []float64) {
 	values := c.Values()
+	if running, base := w.runningSums(values, from, len(results)); running != nil {
+		w.each(from, results, func(first, last int32) float64 {
+			return float64(running[last+1-base]-running[first-base]) / float64(last-first+1)
+		})
+		return
+	}
 	w.each(from, results, func(first, last int32) float64 {
 		sum, lost := total(values[first : last+1])
 		count := float64(last - first + 1)
@@ -74,7 +96,11 @@ func means(c *series.Columns, w *windows, from int, results []float64) {
 func extremes(sign float64) formula {
 	return func(c *series.Columns, w *windows, from int, results []float64) {
 		values := c.Values()
+		greatest, base, reach := w.runningExtremes(values, from, len(results), sign)
 		w.each(from, results, func(first, last int32) float64 {
+			if greatest != nil && last-first+1 >= reach {
+				return fromOrdered(max(greatest[first-base], greatest[last+1-reach-base])) * sign
+			}
 			best := values[first] * sign
 			for _, f := range values[first : last+1] {
 				if f*sign > best {
@@ -86,13 +112,21 @@ func extremes(sign float64) formula {
 	}
 }
 
+func changes(c *series.Columns, w *windows, from int, results []float64) {
+	w.countPairs(c.Values(), from, results, func(a, b float64) bool { return a != b && !(math.IsNaN(a) && math.IsNaN(b)) })
+}
+
 func lasts(c *series.Columns, w *windows, from int, results []float64) {
 	values := c.ValuesAt(w.lasts[from:][:len(results)])
 	w.each(from, results, func(_, last int32) float64 { return values[last] })
 }
 
-func lastRates(c *series.Columns, w *windows, from int, results []float64) {
-	places := w.lasts[from:][:len(results)]
+// lastTwo returns values of which the last two of some windows are set.
+func (w *windows) lastTwo(c *series.Columns, from, count int) []float64 {
+	if !c.Packed() {
+		return c.Values()
+	}
+	places := w.lasts[from:][:count]
 	shift := func(by int32) {
 		for i := range places {
 			places[i] += by
@@ -101,7 +135,21 @@ func lastRates(c *series.Columns, w *windows, from int, results []float64) {
 	shift(-1)
 	c.ValuesAt(places)
 	shift(1)
-	values := c.ValuesAt(places)
+	return c.ValuesAt(places)
+}
+
+func lastDifferences(c *series.Columns, w *windows, from int, results []float64) {
+	values := w.lastTwo(c, from, len(results))
+	w.each(from, results, func(first, last int32) float64 {
+		if first == last {
+			return absent
+		}
+		return values[last] - values[last-1]
+	})
+}
+
+func lastRates(c *series.Columns, w *windows, from int, results []float64) {
+	values, times := w.lastTwo(c, from, len(results)), w.times
 	w.each(from, results, func(first, last int32) float64 {
 		if first == last {
 			return absent
@@ -110,7 +158,7 @@ func lastRates(c *series.Columns, w *windows, from int, results []float64) {
 		if grown < 0 {
 			grown = values[last]
 		}
-		return grown / (float64(w.times[last]-w.times[last-1]) / 1000)
+		return grown / seconds(times[last]-times[last-1])
 	})
 }
 
@@ -119,15 +167,7 @@ func falls(c *series.Columns, w *windows, from int, results []float64) {
 		w.each(from, results, func(_, _ int32) float64 { return 0 })
 		return
 	}
-	values := c.Values()
-	w.each(from, results, func(first, last int32) (count float64) {
-		for at := first; at < last; at++ {
-			if values[at+1] < values[at] {
-				count++
-			}
-		}
-		return count
-	})
+	w.countPairs(c.Values(), from, results, func(a, b float64) bool { return b < a })
 }
 
 // Finite reports whether f is neither infinite nor NaN.
@@ -147,88 +187,4 @@ func total(values []float64) (sum, lost float64) {
 		lost += more
 	}
 	return sum, lost
-}
-
-// growth is that of a counter, divided by so many seconds. PromQL stretches it to an edge of the window
-// that is near, by half a gap between samples towards one that is far, and never back past zero.
-type growth float64
-
-func (g growth) compute(c *series.Columns, w *windows, from int, results []float64) {
-	if len(w.factors) == 0 {
-		g.fillFactors(w)
-	}
-	firsts, lasts, factors := w.firsts[from:][:len(results)], w.lasts[from:][:len(results)], w.factors[from:][:len(results)]
-	rising := c.Traits&series.Rising != 0
-	if !rising {
-		c.Values()
-	}
-	c.ValuesAt(firsts)
-	values := c.ValuesAt(lasts)
-	var checked, fall int32 // of the values up to checked, fall is the last that is below the one before it
-	for i := range results {
-		first, last := firsts[i], lasts[i]
-		if last <= first {
-			results[i] = absent
-			continue
-		}
-		start := values[first]
-		grown := values[last] - start
-		if !rising {
-			for checked = max(checked, first); checked < last; checked++ {
-				if values[checked+1] < values[checked] {
-					fall = checked + 1
-				}
-			}
-			for at := first; at < fall; at++ {
-				if values[at+1] < values[at] {
-					grown += values[at]
-				}
-			}
-		}
-		results[i] = grown * factors[i]
-		// The stretch is at most 1.1 spans, so a counter that stood twice as high as it grew was not zero then.
-		if start < 2*grown && start >= 0 {
-			results[i] = grown * g.factor(w.spacing(from+i), start/grown)
-		}
-	}
-}
-
-// spacing says where a window's samples lie, in milliseconds.
-type spacing struct{ gaps, span, before, after int64 }
-
-func (w *windows) spacing(i int) spacing {
-	first, last, stop := w.times[w.firsts[i]], w.times[w.lasts[i]], w.stop(i)
-	return spacing{int64(w.lasts[i] - w.firsts[i]), last - first, first - stop + w.width, stop - last}
-}
-
-// fillFactors finds those for a counter that was not zero just before its window. With regular scrapes, each is the one before.
-func (g growth) fillFactors(w *windows) {
-	w.factors = slices.Grow(w.factors, len(w.firsts))[:len(w.firsts)]
-	var last spacing
-	var factor float64
-	for i := range w.factors {
-		if at := w.spacing(i); at != last {
-			last, factor = at, g.factor(at, math.Inf(1))
-		}
-		w.factors[i] = factor
-	}
-}
-
-// factor is told how many spans before its first sample the counter was zero.
-func (g growth) factor(at spacing, sinceZero float64) float64 {
-	span := float64(at.span) / 1000
-	before, after := float64(at.before)/1000, float64(at.after)/1000
-	if max(at.before, at.after)*at.gaps > at.span { // or else both edges are plainly near
-		gap := span / float64(at.gaps)
-		if before >= gap*1.1 {
-			before = gap / 2
-		}
-		if after >= gap*1.1 {
-			after = gap / 2
-		}
-	}
-	if toZero := float64(span * sinceZero); toZero < before {
-		before = toZero
-	}
-	return (span + before + after) / span / float64(g)
 }

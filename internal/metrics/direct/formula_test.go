@@ -19,7 +19,8 @@ func TestAFallBehindNaNIsNoResetAsInTheEngine(t *testing.T) {
 	require.Positive(t, requireTheEnginesBits(t, "rate", new(series.Columns), newWindows(testGrid, testWidth), []series.Float{{T: 1, F: 5}, {T: 2, F: math.NaN()}, {T: 3, F: 1}}))
 }
 
-var functionsWithFormulas = []string{"rate", "increase", "count_over_time", "sum_over_time", "avg_over_time", "max_over_time", "min_over_time", "last_over_time", "irate", "resets"}
+var functionsWithFormulas = []string{"rate", "increase", "count_over_time", "sum_over_time", "avg_over_time", "max_over_time", "min_over_time", "last_over_time", "irate", "resets",
+	"delta", "idelta", "changes", "present_over_time"}
 
 const testWidth = 90_500
 
@@ -30,6 +31,7 @@ func requireTheEnginesBits(t require.TestingT, function string, c *series.Column
 	expr, err := parser.NewParser(parser.Options{}).ParseExpr(fmt.Sprintf("%s(m[%dms])", function, w.width))
 	require.NoError(t, err)
 	c.Set(floats)
+	c.Interval = intervalOf(c.Times)
 	require.NoError(t, w.find(c, len(floats), &account{charge: func(int64) error { return nil }}))
 	formula, _ := formulaOf(function, time.Duration(w.width)*time.Millisecond)
 	results := make([]float64, len(w.firsts))
@@ -47,9 +49,32 @@ func requireTheEnginesBits(t require.TestingT, function string, c *series.Column
 		} else if Finite(result) {
 			require.Equal(t, math.Float64bits(want[0].F), math.Float64bits(result), function)
 			taken++
+		} else {
+			require.Zero(t, c.Traits&series.Modest, function)
 		}
 	}
 	return taken
+}
+
+// intervalOf finds what a decoder would.
+func intervalOf(times []int64) (interval int64) {
+	for i := 1; i < len(times); i++ {
+		if interval = times[1] - times[0]; times[i]-times[i-1] != interval {
+			return 0
+		}
+	}
+	return interval
+}
+
+func TestSecondsAreThoseOfADivision(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 0))
+	for i := range int64(4_000_000) {
+		for _, millis := range []int64{i, random.Int64N(2 * maxQuickMillis)} {
+			if seconds(millis) != float64(millis)/1000 {
+				t.Fatal(millis)
+			}
+		}
+	}
 }
 
 func TestFormulasGiveTheEnginesBits(t *testing.T) {

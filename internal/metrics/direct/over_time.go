@@ -191,7 +191,9 @@ func (s *sweep) finish(l *line) {
 // computeSome asks the engine about the windows that the formula declines.
 func (s *sweep) computeSome(c *series.Columns, from int, results []float64) (err error) {
 	if s.formula != nil {
-		s.formula(c, s.windows, from, results)
+		if s.formula(c, s.windows, from, results); c.Traits&series.Modest != 0 {
+			return nil
+		}
 	} else {
 		s.windows.each(from, results, func(_, _ int32) float64 { return math.NaN() })
 	}

@@ -28,7 +28,7 @@ func quantiles(q float64) formula {
 }
 
 // isUnordered reports whether it depends on the way of sorting where a value ends up.
-func isUnordered(f float64) bool { return math.IsNaN(f) || f == 0 && math.Signbit(f) }
+func isUnordered(f float64) bool { return math.IsNaN(f) || math.Float64bits(f) == 1<<63 }
 
 // putInPlace gives one place the value that sorting would, with none greater before it and none less after it.
 func putInPlace(values []float64, place int) {
