@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
+	"pail/internal/metrics/direct"
 	"pail/internal/metrics/query"
 	"pail/internal/metrics/series"
 	"pail/internal/signal"
@@ -31,6 +32,7 @@ type graphed struct {
 	second  int
 	now     int64
 	tail    signal.Tail
+	held    *direct.Held
 }
 
 type graphedTarget struct {
@@ -108,10 +110,14 @@ func (g *graphed) advance() {
 func (g *graphed) ask(scanner signal.Scanner, text string) time.Duration {
 	const step = 15 * second
 	end := g.now / step * step
+	return g.evaluate(scanner, query.Query{Text: text, Start: end - 60*minute, End: end, Step: step})
+}
+
+func (g *graphed) evaluate(scanner signal.Scanner, q query.Query) time.Duration {
 	start := cpuTime()
-	statement, err := query.Parse(query.Query{Text: text, Start: end - 60*minute, End: end, Step: step})
+	statement, err := query.Parse(q)
 	require.NoError(g, err)
-	result, err := query.Client{Scanner: scanner, Hasher: hasher, Tenant: tenant}.Evaluate(g.Context(), statement)
+	result, err := query.Client{Scanner: scanner, Hasher: hasher, Tenant: tenant, Held: g.held}.Evaluate(g.Context(), statement)
 	require.NoError(g, err)
 	require.Empty(g, result.Warnings)
 	return cpuTime() - start
@@ -189,20 +195,32 @@ func (m *manyShards) Scan(ctx context.Context, r keys.Range, request []byte) ([]
 	return slices.Repeat(replies, m.shards), err
 }
 
-// BenchmarkAGraphOfManyShards asks for a graph that no sample has reached, and so times only the replies and their joining.
+// BenchmarkAGraphOfManyShards asks for graphs that no sample has reached, and so times only the replies and their joining.
+// The instant query is scanned too.
 func BenchmarkAGraphOfManyShards(b *testing.B) {
 	g := newGraphed(b, "steady", 1500)
+	graph := func(by string) func(signal.Scanner) time.Duration {
+		return func(s signal.Scanner) time.Duration { return g.ask(s, "sum by ("+by+") (rate(requests_total[1m]))") }
+	}
+	instant := func(s signal.Scanner) time.Duration {
+		return g.evaluate(s, query.Query{Text: "sum by (instance) (count_over_time(level[5m]))", Start: g.now, End: g.now})
+	}
 	for _, c := range []struct {
-		by     string
+		name   string
+		ask    func(signal.Scanner) time.Duration
 		shards int
-	}{{"team", 87}, {"instance", 7}} {
-		b.Run(c.by, func(b *testing.B) {
-			text := "sum by (" + c.by + ") (rate(requests_total[1m]))"
-			g.ask(onePiece{tail: g.tail}, text)
+		held   *direct.Held
+	}{
+		{"teams", graph("team"), 87, nil}, {"teams-held", graph("team"), 87, new(direct.Held)},
+		{"instances", graph("instance"), 7, nil}, {"instant", instant, 7, nil},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			g.held = c.held
+			c.ask(onePiece{tail: g.tail})
 			scanner := &manyShards{onePiece: onePiece{tail: g.tail}, shards: c.shards}
 			var spent time.Duration
 			for b.Loop() {
-				spent += g.ask(scanner, text)
+				spent += c.ask(scanner)
 			}
 			b.ReportMetric(float64(scanner.spent.Microseconds())/float64(b.N), "shard-µs")
 			b.ReportMetric(float64((spent-scanner.spent).Microseconds())/float64(b.N), "join-µs")

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
+	"pail/internal/metrics/direct"
 	"pail/internal/metrics/query"
 	"pail/internal/metrics/series"
 	"pail/internal/metrics/tail"
@@ -34,6 +35,7 @@ type dashboard struct {
 	covered   []func(row) bool
 	// sourced says that some senders are a pair or use OTLP, which the engine's list of rows knows nothing of.
 	sourced bool
+	held    direct.Held
 }
 
 // snapshot is how a query sees a dashboard's store.
@@ -184,7 +186,11 @@ func (s *dashboard) drawSnapshot() (lacks []signal.Ref, rows naive) {
 }
 
 func (s *dashboard) client(seen snapshot, memory int64) query.Client {
-	return query.Client{Scanner: snapshotScanner{s.Scanner(tenant), seen, memory}, Hasher: hasher, Tenant: tenant}
+	c := query.Client{Scanner: snapshotScanner{s.Scanner(tenant), seen, memory}, Hasher: hasher, Tenant: tenant}
+	if !seen.uncached {
+		c.Held = &s.held
+	}
+	return c
 }
 
 // requireTheSameWithNothingKept returns the answer.

@@ -11,6 +11,7 @@ import (
 	"pail/internal/api"
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
+	"pail/internal/metrics/direct"
 	"pail/internal/metrics/query"
 	"pail/internal/sched/regex"
 	"pail/internal/signal"
@@ -18,6 +19,7 @@ import (
 
 // Register adds the routes to s.
 func Register(s *api.Server) {
+	held := new(direct.Held)
 	s.HandleWrite("POST /api/v1/write", remoteWrite)
 	s.Handle("POST /api/v1/read", api.Read, func(w http.ResponseWriter, r *http.Request) { newCall(s, w, r).remoteRead() })
 	for path, serve := range map[string]func(*call) (any, error){
@@ -38,6 +40,7 @@ func Register(s *api.Server) {
 	} {
 		handler := func(w http.ResponseWriter, r *http.Request) {
 			c := newCall(s, w, r)
+			c.held = held
 			c.reply(c.run(serve))
 		}
 		s.HandleWith("GET /api/v1/"+path, api.Read, Refuse, handler)
@@ -56,6 +59,7 @@ type call struct {
 	snapshot signal.Query
 	notes    query.Notes
 	regexps  regex.Budget
+	held     *direct.Held
 	// invalid is the first problem with a parameter.
 	invalid error
 }
@@ -91,6 +95,9 @@ func read[T any](c *call, s scope, run func(query.Client, context.Context) (T, e
 	ctx, cancel := context.WithTimeout(c.r.Context(), min(timeout, query.Timeout))
 	defer cancel()
 	client := query.Client{Hasher: c.server.Backend.Hasher(), Tenant: c.snapshot.Tenant}
+	if !c.snapshot.Uncached {
+		client.Held = c.held
+	}
 	c.snapshot.Narrow(func(tenant string) keys.Range { return s.Keys(client.Hasher, tenant) })
 	c.notes.Warnings, err = c.server.Read(ctx, c.w, c.snapshot, func(ctx context.Context, scanner signal.Scanner) (err error) {
 		client.Scanner = scanner

@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"pail/internal/base/wire"
 	"pail/internal/metrics/series"
 )
 
@@ -41,15 +40,9 @@ func (p *Plan) aggregate(n *parser.AggregateExpr, g Grid) term {
 		return term{}
 	}
 	p.ranks = ranks // no order below an aggregation shows in the answer
-	a.part = p.leave(a.input, func(ctx context.Context, reply *reply) error {
-		return a.groups(ctx, func(_ *worker, key string, g *span[Cell]) error {
-			return reply.add([]byte(key), g.first, len(g.values), func(w *wire.Writer) {
-				for i := range g.values {
-					g.values[i].Write(w)
-				}
-			})
-		})
-	})
+	if a.part = p.leave(a.input, a.answer); a.part != nil {
+		a.part.aggregation = a
+	}
 	t := term{run: a.run, aggregation: a}
 	if !n.Without && slices.Contains(n.Grouping, model.MetricNameLabel) {
 		t.name, t.mixed = a.input.name, a.input.mixed
@@ -201,14 +194,3 @@ func (a *aggregation) joinGroup(all table[span[Cell]], key string, g *span[Cell]
 }
 
 func mayOverflow(f float64) bool { return math.Abs(f) > 1e290 && Finite(f) }
-
-func (a *aggregation) fromReplies(ctx context.Context, memory *account) (all table[span[Cell]], err error) {
-	err = a.part.read(a.worker(ctx, 0), func(r *wire.Reader, key []byte, first, end int) error {
-		cells, err := cellsOf(&all, key, first, end, memory)
-		for i := range cells {
-			cells[i].Join(a.op, ReadCell(r))
-		}
-		return err
-	})
-	return all, err
-}

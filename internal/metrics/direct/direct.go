@@ -79,8 +79,13 @@ type Plan struct {
 type Part struct {
 	Matchers []*labels.Matcher
 	// Answer runs the part in a piece's own plan of the same query.
-	Answer  func(context.Context, *wire.Writer) error
+	Answer  func(ctx context.Context, w *wire.Writer, skipped int) error
 	Replies [][]byte
+	// Skipped is how many of the first steps the replies leave out. See Recall.
+	Skipped int
+
+	aggregation *aggregation // or nil
+	held        recalled
 }
 
 // Compile returns nil unless it can evaluate an expression that the engine has prepared.

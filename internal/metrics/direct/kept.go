@@ -163,24 +163,26 @@ func (a *aggregation) extend(ctx context.Context, kept *Kept, reused int, sameBe
 	}
 	a.input.sameness.raiseSpacing(max(kept.spacing, rest.input.sameness.spacing.Load()))
 	w := a.worker(ctx, 0)
-	take := func(from table[span[Cell]], shift, until int) error {
-		for key, g := range from {
-			first, end := max(g.first+shift, 0), min(g.end()+shift, until)
-			if first >= end {
-				continue
-			}
-			cells, err := cellsOf(&groups, []byte(key), first, end, memory)
-			copy(cells, g.between(first-shift, end-shift))
-			if err := cmp.Or(err, w.did(len(cells))); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
 	// The later steps go first, so that a group grows once, and by no more than it needs.
-	if err := take(computed, reused, a.steps.Steps); err != nil {
+	if err := copySteps(w, &groups, computed, reused, a.steps.Steps, memory); err != nil {
 		return nil, err
 	}
-	err = take(kept.groups, int((kept.grid.Start-a.steps.Start)/a.steps.Step), reused)
+	err = copySteps(w, &groups, kept.groups, int((kept.grid.Start-a.steps.Start)/a.steps.Step), reused, memory)
 	return groups, err
+}
+
+// copySteps copies the cells of some groups to steps that are so many later, up to some step.
+func copySteps(w *worker, to *table[span[Cell]], from table[span[Cell]], shift, until int, memory *account) error {
+	for key, g := range from {
+		first, end := max(g.first+shift, 0), min(g.end()+shift, until)
+		if first >= end {
+			continue
+		}
+		cells, err := cellsOf(to, []byte(key), first, end, memory)
+		copy(cells, g.between(first-shift, end-shift))
+		if err := cmp.Or(err, w.did(len(cells))); err != nil {
+			return err
+		}
+	}
+	return nil
 }

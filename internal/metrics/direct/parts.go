@@ -18,8 +18,8 @@ func (p *Plan) leave(t term, answer func(context.Context, *reply) error) *Part {
 	if t.run == nil || t.selector == nil {
 		return nil
 	}
-	part := &Part{Matchers: t.selector.Matchers, Answer: func(ctx context.Context, w *wire.Writer) error {
-		return answer(ctx, &reply{w: w, memory: p.account()})
+	part := &Part{Matchers: t.selector.Matchers, Answer: func(ctx context.Context, w *wire.Writer, skipped int) error {
+		return answer(ctx, &reply{w: w, skipped: skipped, memory: p.account()})
 	}}
 	p.Parts = append(p.Parts, part)
 	if p.store.Scan != nil {
@@ -40,7 +40,7 @@ func (p *Plan) whole(t term) term {
 		var pairs []series.Pair
 		var values []float64
 		w := p.worker(ctx, 0)
-		return part.read(w, func(r *wire.Reader, key []byte, first, end int) error {
+		return part.read(w, nil, func(r *wire.Reader, key []byte, first, end int) error {
 			pairs = series.SplitSet(pairs[:0], key)
 			values = readValues(r, values[:0], end-first)
 			return w.pass(&line{pairs, span[float64]{first, values}}, out)
@@ -51,9 +51,10 @@ func (p *Plan) whole(t term) term {
 
 // reply is a list of lines or groups. Each is its set, its first step, the number of its steps, and its values or cells.
 type reply struct {
-	mu     sync.Mutex
-	w      *wire.Writer
-	memory *account
+	mu      sync.Mutex
+	w       *wire.Writer
+	memory  *account
+	skipped int // the Part's
 }
 
 func (r *reply) add(key []byte, first, steps int, write func(*wire.Writer)) error {
@@ -72,10 +73,13 @@ func (r *reply) addLine(w *worker, l *line) error {
 	return r.add(w.keyOf(choice{}, l.pairs), l.first, len(l.values), func(w *wire.Writer) { writeValues(w, l.values) })
 }
 
-// read has visit read the items of each line or group in the replies.
-func (p *Part) read(w *worker, visit func(r *wire.Reader, key []byte, first, end int) error) error {
+// read has visit read the items of each line or group in the replies. Unless it is nil, head reads what each reply begins with.
+func (p *Part) read(w *worker, head func(*wire.Reader), visit func(r *wire.Reader, key []byte, first, end int) error) error {
 	for _, reply := range p.Replies {
 		r := wire.NewReader(reply)
+		if head != nil {
+			head(r)
+		}
 		for len(r.B) > 0 {
 			key, first, steps := r.Bytes(), r.Uint(), int(min(r.Uint(), maxSubquerySteps+1))
 			if first > maxSubquerySteps || steps > maxSubquerySteps || steps == 0 {

@@ -26,6 +26,8 @@ type Client struct {
 	Scanner signal.Scanner
 	Hasher  *keys.Hasher
 	Tenant  string
+	// Held, which may be nil, has this node's earlier graphs, so that pieces send only their last steps.
+	Held *direct.Held
 }
 
 // Evaluate answers a query. The snapshot must cover the statement's Keys.

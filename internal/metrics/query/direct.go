@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 
@@ -135,31 +136,50 @@ func (c Client) askParts(ctx context.Context, d *directly) (notes Notes, err err
 	for i := range numbers {
 		numbers[i] = i
 	}
-	replies, err := round.Map(ctx, numbers, func(ctx context.Context, number int) ([][]byte, error) {
-		w := wire.Writer{B: []byte{partRequest}}
-		d.query.write(&w)
-		w.Count(number)
-		return c.Scanner.Scan(ctx, series.Selector{Matchers: d.Parts[number].Matchers}.Keys(c.Hasher, c.Tenant), w.B)
-	})
-	for i := 0; i < len(replies) && err == nil; i++ {
-		for _, reply := range replies[i] {
-			r := wire.NewReader(reply)
-			if err := readOutcome(r); err != nil {
-				return notes, err
-			}
-			own := readNotes(r)
-			if at := slices.Index(own.Infos, toldApartNote); at >= 0 {
-				own.Infos = slices.Delete(own.Infos, at, at+1)
-				d.ToldApart.Store(true)
-			}
-			notes.add(own)
-			if r.Err() != nil {
-				return notes, malformed(r.Err())
-			}
-			d.Parts[i].Replies = append(d.Parts[i].Replies, r.B)
+	all, err := round.Map(ctx, numbers, func(ctx context.Context, number int) (Notes, error) {
+		part := d.Parts[number]
+		part.Recall(c.Held, c.Tenant)
+		own, err := c.askPart(ctx, d, number)
+		if err == nil && !part.Confirm() {
+			return c.askPart(ctx, d, number)
 		}
+		return own, err
+	})
+	for _, own := range all {
+		notes.add(own)
 	}
 	return notes, err
+}
+
+// askPart sets the replies of a part.
+func (c Client) askPart(ctx context.Context, d *directly, number int) (notes Notes, err error) {
+	part := d.Parts[number]
+	w := wire.Writer{B: []byte{partRequest}}
+	d.query.write(&w)
+	w.Count(number)
+	w.Count(part.Skipped)
+	replies, err := c.Scanner.Scan(ctx, series.Selector{Matchers: part.Matchers}.Keys(c.Hasher, c.Tenant), w.B)
+	if err != nil {
+		return notes, err
+	}
+	part.Replies = nil
+	for _, reply := range replies {
+		r := wire.NewReader(reply)
+		if err := readOutcome(r); err != nil {
+			return notes, err
+		}
+		own := readNotes(r)
+		if at := slices.Index(own.Infos, toldApartNote); at >= 0 {
+			own.Infos = slices.Delete(own.Infos, at, at+1)
+			d.ToldApart.Store(true)
+		}
+		notes.add(own)
+		if r.Err() != nil {
+			return notes, malformed(r.Err())
+		}
+		part.Replies = append(part.Replies, r.B)
+	}
+	return notes, nil
 }
 
 // toldApartNote carries direct.Plan's ToldApart from a piece.
@@ -176,7 +196,7 @@ func (a *answeredPart) write(w *wire.Writer) {
 	w.B = append(w.B, a.body.B...)
 }
 
-func (p Piece) answerPart(ctx context.Context, q Query, number uint64) (*answeredPart, error) {
+func (p Piece) answerPart(ctx context.Context, q Query, number, skipped uint64) (*answeredPart, error) {
 	e, err := prepareOn(quickEngine(), q, p)
 	if err != nil {
 		return nil, err
@@ -186,7 +206,7 @@ func (p Piece) answerPart(ctx context.Context, q Query, number uint64) (*answere
 		return nil, errIrregular // asked by a node that plans otherwise
 	}
 	var a answeredPart
-	if err := d.Parts[number].Answer(ctx, &a.body); err != nil {
+	if err := d.Parts[number].Answer(ctx, &a.body, int(min(skipped, math.MaxInt32))); err != nil {
 		return nil, err
 	}
 	if len(a.body.B) > maxSelectedBytes {

@@ -31,7 +31,7 @@ func (c Client) federation() (federation, bool) {
 
 func gather[T any](ctx context.Context, f federation, ask func(context.Context, Client) ([]T, error)) ([]T, error) {
 	return signal.Gather(ctx, f.members, func(ctx context.Context, m signal.Member) ([]T, error) {
-		return ask(ctx, Client{m.Scanner, f.hasher, m.Tenant})
+		return ask(ctx, Client{Scanner: m.Scanner, Hasher: f.hasher, Tenant: m.Tenant})
 	})
 }
 

@@ -96,8 +96,8 @@ func (p Piece) Answer(ctx context.Context, request []byte) (reply []byte, err er
 		answer = func() ([]byte, error) { return replyWith(p.aggregateNumber(ctx, q, number)) }
 	case partRequest:
 		q = readQuery(r)
-		number := r.Uint()
-		answer = func() ([]byte, error) { return replyWith(p.answerPart(ctx, q, number)) }
+		number, skipped := r.Uint(), r.Uint()
+		answer = func() ([]byte, error) { return replyWith(p.answerPart(ctx, q, number, skipped)) }
 	default:
 		r.Fail()
 	}

@@ -20,7 +20,7 @@ const (
 	aggregateRequest            // a Query and the number of one of its aggregations; the reply is an outcome and a partial
 	storedRequest               // a selector; the reply lists series as they are stored
 	countRequest                // a selector; the reply is a Cardinality
-	partRequest                 // a Query and the number of a direct.Part; the reply is an outcome and an answeredPart
+	partRequest                 // a Query, the number of a direct.Part and its skipped steps; the reply is an outcome and an answeredPart
 )
 
 // The outcomes.
