@@ -148,7 +148,7 @@ func (r *reading) marginOfReplica(s *strand, firstEnd int64) int64 {
 	if s.Len() < 2 || firstEnd < first(s.Points) {
 		return r.margin + 1
 	}
-	return marginScrapes * ((last(s.Points) - first(s.Points)) / int64(s.Len()-1))
+	return marginScrapes * ((last(s.Points) - first(s.Points)) / int64(s.Len()+s.between-1))
 }
 
 // marginOfDeltas reaches the deltas that those of the span follow.

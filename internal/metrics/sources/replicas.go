@@ -20,6 +20,7 @@ const (
 
 // chooser is the scratch memory of choose.
 type chooser struct {
+	servers        []server
 	replicas       []replica // in the order of their names
 	chosen, filled []sample
 	intervals      intervals
@@ -80,6 +81,9 @@ func intervalAt(scrapes []sample, i int) (interval, jitter int64) {
 	if len(spacings) == 0 {
 		return unknownInterval, 0
 	}
+	if least, most := slices.Min(spacings), slices.Max(spacings); 10*(most-least) <= least {
+		return sum(spacings) / int64(len(spacings)), most - least
+	}
 	slices.Sort(spacings)
 	// The very shortest may be odd. The median spans a missed scrape if it is a multiple of that, or far longer.
 	short, usual := spacings[len(spacings)/5], spacings[(len(spacings)-1)/2]
@@ -89,12 +93,16 @@ func intervalAt(scrapes []sample, i int) (interval, jitter int64) {
 	}
 	at, _ := slices.BinarySearch(spacings, usual*7/4+1)
 	if spread := spacings[at-1] - spacings[0]; 10*spread <= spacings[0] {
-		for _, spacing := range spacings[:at] {
-			interval += spacing
-		}
-		return interval / int64(at), spread
+		return sum(spacings[:at]) / int64(at), spread
 	}
 	return spacings[at-1] + (usual-short)/2, 0
+}
+
+func sum(spacings []int64) (total int64) {
+	for _, spacing := range spacings {
+		total += spacing
+	}
+	return total
 }
 
 func orUsual(interval int64) int64 {

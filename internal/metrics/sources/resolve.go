@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"unsafe"
 
@@ -73,18 +74,26 @@ func (r *reading) resolve(h *heldSeries) (err error) {
 
 func (r *reading) unpack(strands []strand) error {
 	const workingBytes = 4 * series.FloatBytes // a point is copied a few times on its way
+	all := &r.decoded
+	all.Reset()
 	for i := range strands {
 		s := &strands[i]
-		if s.packed != nil {
-			if err := r.codec.Read(s.packed, &s.Points); err != nil {
+		if before := *all; s.packed != nil {
+			if err := r.codec.Read(s.packed, all); err != nil {
 				return damaged(err)
 			}
+			s.Points = since(*all, before)
 		}
 		if err := r.hold(workingBytes * s.Len()); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// since returns the points that have been appended to earlier ones, with no room for more.
+func since(all, earlier series.Points) series.Points {
+	return series.Points{Floats: slices.Clip(all.Floats[len(earlier.Floats):]), Blobs: slices.Clip(all.Blobs[len(earlier.Blobs):])}
 }
 
 // runsOf yields each run of items that are like its first.
@@ -201,22 +210,45 @@ func (r *reading) combine(strands []strand) error {
 	if r.Stream != series.Samples || slices.ContainsFunc(strands, unscraped) || compareReplicas(strands[0], strands[len(strands)-1]) == 0 {
 		return r.join(strands)
 	}
-	r.replicas = r.replicas[:0]
+	servers, deltas := r.servers[:0], 0
 	for replica := range runsOf(strands, func(a, b strand) bool { return compareReplicas(a, b) == 0 }) {
-		earlier := len(r.out.Deltas)
 		if err := r.join(replica); err != nil {
 			return err
 		}
 		if err := r.hold(3 * int(unsafe.Sizeof(sample{})) * r.out.Len()); err != nil {
 			return err
 		}
-		r.addReplica(r.out.Points)
-		one := &r.replicas[len(r.replicas)-1]
-		one.deltas = append(one.deltas[:0], r.out.Deltas[earlier:]...)
+		servers = slices.Grow(servers, 1)[:len(servers)+1]
+		own := &servers[len(servers)-1]
+		own.Points, r.out.Points = r.out.Points, own.Points
+		own.deltas = append(own.deltas[:0], r.out.Deltas[deltas:]...)
+		deltas = len(r.out.Deltas)
+	}
+	r.servers = servers
+	return r.chooseAfter(servers, quietSamples(servers))
+}
+
+// server is what the strands of one replica were joined to.
+type server struct {
+	series.Points
+	deltas []series.Delta
+}
+
+// chooseAfter gives r.out so many samples of the first server, and what is chosen of all that follow those.
+func (r *reading) chooseAfter(servers []server, quiet int) error {
+	taken := servers[0].Floats[:quiet]
+	r.replicas = r.replicas[:0]
+	for _, s := range servers {
+		if quiet > 0 {
+			s.Points = s.Between(servers[0].Floats[quiet].T, math.MaxInt64)
+		}
+		r.addReplica(s.Points)
+		r.replicas[len(r.replicas)-1].deltas = s.deltas
 	}
 	if err := r.choose(); err != nil {
 		return err
 	}
+	r.out.Floats = slices.Insert(r.out.Floats, 0, taken...)
 	r.keepChosenDeltas()
 	return nil
 }

@@ -137,6 +137,7 @@ type reading struct {
 	bySet     map[string]int
 	held      []heldSeries
 	plain     *series.Points // of the strands that are not packed
+	decoded   series.Points  // of the packed strands of one series
 
 	bytes, charged int64
 	codec          series.Codec
@@ -168,6 +169,8 @@ type strand struct {
 	*source
 	series.Points
 	packed []byte // its points, until they are needed, in a large family
+	// between counts the points that were left out between its first and its last. See isSurelyPutOff.
+	between int
 	// shown has the values of the hidden labels that its series gets.
 	shown hidden
 }
@@ -247,7 +250,18 @@ func (r *reading) take(s *series.Series) error {
 	}
 	// Storage does not know of siblings that have a hidden label as an ordinary one.
 	alone := !s.Siblings && r.apart == nil && r.Shown&(1<<series.Scope|1<<series.Sender) == 0
-	return r.keep(source, r.pointsOf(s), alone)
+	if c := s.Columns; c != nil && len(c.Times) > 2 && r.isSurelyPutOff(source) {
+		r.unpacked = append(r.unpacked[:0], series.Float{T: c.Times[0]}, series.Float{T: c.Times[len(c.Times)-1]})
+		return r.keep(strand{source: source, Points: series.Points{Floats: r.unpacked}, between: len(c.Times) - 2}, alone)
+	}
+	return r.keep(strand{source: source, Points: r.pointsOf(s)}, alone)
+}
+
+// isSurelyPutOff reports whether a strand is that of one server of a pair, and is being read without a margin.
+// Only the margin is then wanted, which goes by its first time, its last and how many it has.
+func (r *reading) isSurelyPutOff(from *source) bool {
+	return r.only.margins == nil && r.Stream == series.Samples && r.Shown == 0 && r.apart == nil && !r.asSent &&
+		from.Labels[series.Sender] == "" && from.OnlyReplica() != series.Source{}
 }
 
 // pointsOf returns those of a series in either form, until the next call.
@@ -317,9 +331,9 @@ func (r *reading) split(pairs []series.Pair) (from *source, scattered bool, err 
 }
 
 // keep holds a strand of the series whose labels are r.pairs. One that is alone is visited at once.
-func (r *reading) keep(from *source, points series.Points, alone bool) error {
+func (r *reading) keep(one strand, alone bool) error {
 	const seriesBytes, strandBytes, mostPlain = 96, 288, 16 << 10
-	size := strandBytes
+	size, points := strandBytes, one.Points
 	r.set = series.AppendSet(r.set[:0], r.pairs)
 	var margin int64
 	if r.only.margins != nil {
@@ -332,7 +346,8 @@ func (r *reading) keep(from *source, points series.Points, alone bool) error {
 	}
 	if alone {
 		defer func(before int64) { r.bytes = before }(r.bytes)
-		return r.resolve(&heldSeries{string(r.set), r.stored, margin, []strand{{source: from, Points: points}}})
+		one.Points = points
+		return r.resolve(&heldSeries{string(r.set), r.stored, margin, []strand{one}})
 	}
 	at, known := r.bySet[string(r.set)]
 	if !known {
@@ -344,13 +359,13 @@ func (r *reading) keep(from *source, points series.Points, alone bool) error {
 		r.bySet[r.held[at].set] = at
 		size += seriesBytes + len(r.set)
 	}
-	one := strand{source: from, shown: from.written}
+	one.Points, one.shown = series.Points{}, one.written
 	if r.plain == nil {
 		r.plain = plainPoints.Get().(*series.Points)
 	}
 	if before := *r.plain; before.Len()+points.Len() <= mostPlain {
 		r.plain.Append(points)
-		one.Points = series.Points{Floats: slices.Clip(r.plain.Floats[len(before.Floats):]), Blobs: slices.Clip(r.plain.Blobs[len(before.Blobs):])}
+		one.Points = since(*r.plain, before)
 		size += 2 * series.FloatBytes * (points.Len() + len(points.Blobs))
 	} else {
 		var w wire.Writer
