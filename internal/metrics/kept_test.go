@@ -93,9 +93,9 @@ func (d dice) target(set labels.Labels, from, to, every int64) (rows []row) {
 
 // intruder draws what something else writes to a series for a while, which may be too short for a warning.
 func (d dice) intruder(own []row, every int64) (rows []row) {
-	first := d.IntN(len(own))
-	own = own[first:min(first+1+d.IntN(9), len(own)-1)]
-	after := oneOf(d, 0, 300, every/4, every/2)
+	first := len(own) - 1 - d.IntN(len(own)*2/3+1)
+	own = own[first:min(first+1+d.IntN(16), len(own)-1)]
+	after := oneOf(d, 0, 300, every/4, every/2, every/2, every/2)
 	change := oneOf(d,
 		func(f float64) float64 { return f },
 		func(f float64) float64 { return f - 1 },
@@ -111,8 +111,8 @@ func (d dice) intruder(own []row, every int64) (rows []row) {
 func (s *dashboard) drawRows(from, to int64) (rows []row) {
 	d := s.dice
 	for _, name := range []string{"a_total", "b", "c_total"} {
-		every := oneOf[int64](d, 5, 15, 15, 15, 30, 60, 150) * second
-		intruded := d.IntN(12)
+		every := oneOf[int64](d, 5, 15, 15, 30, 60, 60, 100, 150) * second
+		intruded := d.IntN(10)
 		for i := range 8 {
 			set := labels.NewBuilder(labels.FromStrings("__name__", name, "job", oneOf(d, "api", "api", "db"), "i", strconv.Itoa(i%3), "z", strconv.Itoa(i)))
 			begins, ends := oneOf(d, from, from, from+d.Int64N(to-from)/2), oneOf(d, to, to, to-d.Int64N(to-from)/3)

@@ -9,7 +9,7 @@ import (
 )
 
 // quietReach is more samples than any choice looks back, even through a server that has only every third scrape.
-const quietReach = 16
+const quietReach = 32
 
 // quietSamples returns how many samples of the first server count as they are, and have no bearing on what becomes of later ones.
 //

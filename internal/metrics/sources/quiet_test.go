@@ -14,7 +14,7 @@ import (
 func drawServer(random *rand.Rand, interval int64, resets map[int64]bool) (s server) {
 	oneOf := func(all ...int64) int64 { return all[random.IntN(len(all))] }
 	phase, jitter, offset := random.Int64N(interval), oneOf(1, 1, 5, interval/70, interval/20), float64(oneOf(0, 0, 0, 7, 5000))
-	first, troubled, end := oneOf(0, 0, 0, 0, 1, random.Int64N(60)), 15+random.Int64N(70), oneOf(80, 80, 40+random.Int64N(40))
+	first, troubled, end := oneOf(0, 0, 0, 0, 1, random.Int64N(60)), 30+random.Int64N(55), oneOf(80, 80, 40+random.Int64N(40))
 	missing, trouble, reset := oneOf(0, 0, 0, 30, 3, 2), oneOf(2, 4, 20), int64(-20)
 	for k := range end {
 		if resets[k] {
