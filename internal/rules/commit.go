@@ -225,6 +225,7 @@ func (r *runner) adopt(g *Group, found record) {
 	s := found.state
 	if r.state == nil {
 		r.doubtReceipts(g, s)
+		s.resumeReplays(g)
 	}
 	for key, pace := range r.paces {
 		if r.state != nil && s.Rules[key].Owed != r.state.Rules[key].Owed {

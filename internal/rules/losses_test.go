@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
 	"pail/internal/logs"
@@ -217,5 +218,35 @@ func TestAReplayDoesNotFireForRowsThatExpiredUnderAnEarlierRetention(t *testing.
 		runWith(700, catalog.Retention{Version: 1, Changed: plus(t0, 4300).Unix(), Default: 24 * time.Hour})
 		until(t0, 6000)
 		assert.Empty(r.t, r.story())
+	})
+}
+
+// Format 4 took the deletion for a repair, and stopped the rule's followers there.
+func TestALateRowFiresThoughAnEarlierFormatHadStoppedTheReplays(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		kill := r.start()
+		until(t0, 300)
+		kill()
+		r.reveal()
+		g, stored := r.group("g"), records{client: r.client}
+		found, err := stored.read(r.t.Context(), g, "")
+		require.NoError(r.t, err)
+		found.state, err = store{r}.latest(r.t.Context(), g, found.state)
+		require.NoError(r.t, err)
+		found.state.Seq++
+		found.state.RepairedAt = found.state.At
+		result := found.state.Rules[g.Rules[0].key]
+		result.Followers.raiseFloor(result.Last)
+		found.state.Rules[g.Rules[0].key] = result
+		_, err = stored.replace(r.t.Context(), g, found)
+		require.NoError(r.t, err)
+
+		r.start()
+		r.giveCause(plus(t0, 50))
+		until(t0, 2000)
+		got := r.take()
+		require.Equal(r.t, 1, episodesIn(got))
+		assert.Equal(r.t, doubtRepaired, got[0].Annotations[doubtAnnotation])
 	})
 }

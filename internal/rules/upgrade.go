@@ -118,6 +118,20 @@ func (s *state) upgrade(g *Group, text []byte) error {
 	return nil
 }
 
+// resumeReplays takes back the floor at which format 4 stopped a rule's followers after a repair, and at first after any deletion too.
+// What they find up to there is sent with pail_doubt. They go no further back than the group's present text.
+func (s *state) resumeReplays(g *Group) {
+	for _, r := range g.Rules {
+		result := s.Rules[r.key]
+		floor := max(g.began()-g.offset(), result.Last-MaxLateness.Milliseconds())
+		if c := &result.Followers; c.Floor == s.RepairedAt && floor < c.Floor {
+			*c = cursors{Held: c.Held, Rewound: c.Rewound}
+			c.raiseFloor(floor)
+			s.Rules[r.key] = result
+		}
+	}
+}
+
 // withMergedPairs adds, for the alerts that have a replica label, a pending one without it that has their timer. Only one of the two will be found again.
 func withMergedPairs(alerts []Alert) []Alert {
 	for _, a := range alerts {

@@ -15,10 +15,6 @@ Reading so far only for a delta that is alone was not tried. One point could the
 
 **Fix.** No start is believed that lies further back than any query reads, which is 30 minutes. Such a delta counts whole where it ends, in every query. So do honest hourly deltas, whose `rate` over five minutes is then twelve times their mean, once an hour.
 
-**What that fix had made worse.** It also took the lengths from hourly deltas in a long window, so their `rate` over 150 minutes was a fifth too high or too low by turns. Two long deltas in a row within the window now bear out each other's starts, which every query sees alike. A lone one gets a warning.
-
-**Why a short window stays too high.** One point says 100 since two hours ago. In one history its sender exports every two hours. In the other it exports every minute, and gives a counter's first delta the start of its process, as several SDKs do.
-To undo the fix would give the second an `increase` of 4 over five minutes, and no window would mend that. The first has a way around, so the fix stays.
-To look up only the point at the claimed start was reasoned, and not built: a sender that leaves out its empty hours has none there either.
+**What that fix had made worse.** It also took the lengths from hourly deltas in a long window, so their `rate` over 150 minutes was a fifth too high or too low by turns. Two long deltas in a row within the window now bear out each other's starts, which every query sees alike. A lone one gets a warning, and is [MET-29](met-29-hourly-deltas-in-a-short-window.md).
 
 **Test.** `TestALoneDeltaWhoseStartIsFixedCountsAsInAGraph` and `TestHourlyDeltasHaveTheirTrueRateOrAWarning`.

@@ -13,3 +13,8 @@ func TestDearDeletionsKeepAWriteAndAPurgeWithinTheNodesMemory(t *testing.T) {
 	t.Parallel()
 	script(t, "guards-3-deletions-pass-every-nodes-memory.py")
 }
+
+func TestADeletionBeforeTheUpgradeStopsNoOtherReplay(t *testing.T) {
+	t.Parallel()
+	script(t, "drills-6-a-deletion-before-the-upgrade.py")
+}
