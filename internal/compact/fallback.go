@@ -173,7 +173,7 @@ func (f *Fallback) turn(ctx context.Context, due func(*catalog.Checkpoint) []*ch
 			return err != nil || c.next() == cp.Epoch
 		})
 		batch.Release()
-		if f.draining {
+		if f.draining && failures == nil { // a shard that fails would be where every turn begins and ends
 			break
 		}
 	}

@@ -228,35 +228,61 @@ func TestAnIngesterGivesUpNoRowsThatAReplicaMayStillHave(t *testing.T) {
 	})
 }
 
+// placeOnQueryNode is place, and makes the node a query node.
+func (in *ingester) placeOnQueryNode(holders catalog.Replicas) {
+	in.place(holders)
+	in.Enrol(func(r *catalog.Roster) {
+		r.Members = []catalog.Member{{Writer: commit.Writer{Node: ingesterID}, Query: true}}
+	})
+}
+
+// swamp makes so many commits, a hundred in each epoch.
+func (in *ingester) swamp(commits int) {
+	for i := range commits {
+		r := aged(in.leader.Random(), 0)
+		in.written = append(in.written, r)
+		if in.leader.Write(r); i%100 == 0 {
+			in.leader.Checkpoint()
+		}
+	}
+}
+
+func (in *ingester) epochsBehind(key uint64) uint64 {
+	cp := in.Refresh()
+	watermark, _ := cp.Watermarks(compacttest.Kind, keys.One(key))
+	return cp.Epoch - watermark
+}
+
 func TestAQueryNodeDrainsOnlyALongBacklogThatNobodyServesAndGoesOnThoughItIsStarved(t *testing.T) {
 	withFallback(t, (*compact.Fallback).Drain, func(t *testing.T, in *ingester) {
-		place := func(holders catalog.Replicas) {
-			in.place(holders)
-			in.Enrol(func(r *catalog.Roster) {
-				r.Members = []catalog.Member{{Writer: commit.Writer{Node: ingesterID}, Query: true}}
-			})
-		}
 		in.lateness.Store(int64(time.Second))
-		place(catalog.Replicas{})
+		in.placeOnQueryNode(catalog.Replicas{})
 		in.run(3 * time.Minute)
 		require.Empty(t, in.Keys(block.Folder), "so few commits are better loaded")
 
-		place(served)
-		for i := range 4200 {
-			r := aged(in.leader.Random(), 0)
-			in.written = append(in.written, r)
-			if in.leader.Write(r); i%100 == 0 {
-				in.leader.Checkpoint()
-			}
-		}
+		in.placeOnQueryNode(served)
+		in.swamp(4200)
 		in.run(time.Minute)
 		require.Empty(t, in.Keys(block.Folder), "the replica flushes it from memory")
 
-		place(catalog.Replicas{})
+		in.placeOnQueryNode(catalog.Replicas{})
 		in.run(20 * time.Second)
-		cp := in.Refresh()
-		watermark, _ := cp.Watermarks(compacttest.Kind, keys.All)
-		require.Less(t, cp.Epoch-watermark, uint64(47))
+		require.Less(t, in.epochsBehind(0), uint64(47))
 		require.Equal(t, slices.SortedFunc(slices.Values(in.written), row.Compare), in.leader.Rows())
+	})
+}
+
+func TestAChunkThatPanicsHoldsUpTheDrainOfNoOtherShard(t *testing.T) {
+	withFallback(t, (*compact.Fallback).Drain, func(t *testing.T, in *ingester) {
+		in.placeOnQueryNode(served)
+		in.leader.Checkpoint(func(cp *catalog.Checkpoint) { cp.Split(compacttest.Kind, 2) })
+		in.leader.Write(row{Tenant: "poison", Key: 1})
+		in.swamp(9000)
+		in.run(3 * time.Minute)
+		in.placeOnQueryNode(catalog.Replicas{Loading: []commit.NodeID{ingesterID}})
+		time.Sleep(flushInterval)
+		in.run(20 * time.Second)
+		require.Less(t, in.epochsBehind(2), uint64(47))
+		require.Empty(t, in.Refresh().Holes, "that is for the replica, which may have the rows")
 	})
 }
