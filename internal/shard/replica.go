@@ -47,6 +47,10 @@ type replica struct {
 	placed bool
 	// loadedIn is the epoch that was newest when this node first had all of the keys' tail.
 	loadedIn atomic.Uint64
+	// firstBacklog is the epochs that were not in blocks when it was made. It is outrun, for good,
+	// once it has lost much more ground. Only Server.Run uses that.
+	firstBacklog uint64
+	outrun       bool
 	// awaitedEpoch is how far flushes must come, at most, before a waiting replica fetches what it lacks.
 	awaitedEpoch uint64
 	// doubtedEpoch is the last whose commits a repair may have changed after some replicas had read them.
@@ -94,6 +98,7 @@ func (s *Server) newReplica(cp *catalog.Checkpoint, kind signal.Kind, span keys.
 	r.life, r.stop = context.WithCancel(s.life)
 	v := newVersion(cp, kind, span, cp.BlocksIn(kind, span))
 	r.swamped.Store(kind != signal.Metrics && s.isSwamped(v))
+	r.firstBacklog = cp.Epoch - v.low
 	r.awaitedEpoch = max(cp.Epoch, v.low+1)
 	if cp.LossSince(v.low) {
 		r.doubtedEpoch = cp.Epoch

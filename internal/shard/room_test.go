@@ -336,3 +336,33 @@ func TestNoTenantIsNamedForWhatItWroteWhileATailWaitedForItsBacklog(t *testing.T
 		require.Zero(t, len(g.Outrunning()))
 	})
 }
+
+func TestAFloodThatKeepsATailFromLoadingIsRefusedInTheEndInBoundedMemory(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		flood := string(make([]byte, 20*rowBytes))
+		g.config.TailBytes = 1000 * rowBytes
+		epochs := func(count int) {
+			for range count {
+				g.writeAs(flood, 1)
+				g.writeAs("a", 1)
+				g.writer.Checkpoint()
+			}
+		}
+		epochs(100)
+		g.start()
+		epochs(lostGround - 1)
+		g.refresh()
+		require.Equal(t, []State{Loading}, g.states())
+		require.Zero(t, len(g.Outrunning()), "a backlog may grow for a while before its turn comes")
+
+		epochs(2)
+		g.refresh()
+		require.True(t, slices.Equal([]string{flood}, g.Outrunning()))
+		require.LessOrEqual(t, g.memory.total(), g.config.TailBytes)
+
+		g.writer.Compact()
+		g.refresh()
+		require.Equal(t, []State{Serving}, g.states())
+		require.Zero(t, len(g.Outrunning()))
+	})
+}
