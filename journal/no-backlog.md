@@ -18,12 +18,12 @@ In calm the ingesters took 1.0 cores and the query nodes 1.5. The store was a mi
 
 1. **A flush is a job without state** (`shard/flush.go`). It takes keys and epochs, and reads from the bucket what memory does not have.
 2. **Ingesters run it** for the shards that nobody holds, or that are 95 s behind, and merge those that nobody holds (`compact/fallback.go`). Each has a run of neighbouring shards, and reads each commit once for all of them.
-3. **A new query node works in one order** (`cluster/recovery.go`): the shards that nobody serves, and then an eighth of the shards at a time are flushed and get second replicas.
+3. **A new query node works in one order** (`cluster/recovery.go`): the shards that nobody serves, then flushes, and then second replicas. At first an eighth of the shards had their turn at a time, which [lost](#the-pace-of-a-return).
 4. **A replica that serves no longer waits for one that loads** beside it.
 5. **Ingesters merge metrics eagerly,** so that a new replica has few blocks to warm from.
 6. **No write is refused for the backlog that a new replica finds.**
 
-Nothing new is stored, and commits, tokens, proposals and the messages between nodes are as they were.
+Later came [reading by sections](#why-loading-read-the-segments-13-times) and [the drain](#a-backlog-that-forms-all-the-same). Nothing new is stored, and commits, tokens and proposals are as they were.
 
 | Build | Outage, s | Recovered, s | All shards served, s | Writes given up | The rules' worst p99 after that, ms |
 |---|---|---|---|---|---|
@@ -44,8 +44,74 @@ From minute 24 on, the hypervisor took up to 45% of those cores, and an acknowle
 
 **With such a backlog the old collapse is still there:** 250 to 400 MB/s were read, for three minutes and more. Writes were refused 144,000 times, half for CPU and half for room. Most came from 110 s after the return on, which fits tails that had loaded the backlog and then blamed its tenant. The counters do not tell that from full write buffers.
 
-Two changes followed, and **neither has been measured on real processes.** Merges of logs and spans wait while any shard's flushes are late. Rows from before a replica began no longer count against their tenant.
-The run must be repeated. It also shows what packs would still be good for: a backlog that forms all the same.
+Two changes followed. Merges of logs and spans wait while any shard's flushes are late, and rows from before a replica had loaded no longer count against their tenant.
+They were not enough. In a second run, on seven cores of a machine with a load of 60 to 145, writes alone took 1.25 of the ingesters' two cores, and up to a fifth was stolen. The ingesters were often starved, and so stopped flushing:
+the backlog was 93 epochs after 7 minutes and 399 after 22, and an acknowledgement's p99 was 0.5 to 2.8 s. That store then served to try the drain.
+
+## Why loading read the segments 13 times
+
+On the whole fleet a third that came back read the segments 13 times in one 10 s, and replaced nodes over 20 times for minutes. The code has three causes.
+
+1. **A reader read all of an old segment** once one node wanted four even shares of it, which is a twelfth at 48 nodes. With the gaps of up to 512 KiB that a get bridged, two shards were enough.
+2. **Second replicas of metrics loaded their tails,** so a return had every zone read the last 35 s whole. That is 10.5 times in 10 s, and with the usual 2.3 it makes the 13.
+3. **After an eviction each node read for itself,** across those gaps, once for each replica that had drifted from the others. That is the collapse behind a long backlog.
+
+Now a second replica waits for the flush, whatever its signal. A reader keeps runs of sections, and reads only those that it lacks. With them it reads what the zone's other loaders of that signal will ask for, going by the roster and the watermarks.
+Gaps are 128 KiB at most. `pail_segment_read_bytes_total` counts the bytes by cause.
+
+`TestTheFleetLoadsACommitWithFewBytesAndFewRequests` has 48 readers load one commit of 2.3 MB in 171 shards. It is the newest commit, which every shard lacks. The mean one of a tail is lacked by half.
+
+| Nobody serves | Times read, before | Now | Gets, before | Now |
+|---|---|---|---|---|
+| Any shard | 3.03 | 2.77 | 8 | 6 |
+| Those of metrics | 3.18 | 0.52 | 14 | 3 |
+| A ninth, as after a lost third | 2.15 | 0.42 | 13 | 16 |
+| One of each signal | 0.05 | 0.05 | 3 | 3 |
+
+On real processes, `--scenario third,queriers --scale 0.03 --queriers 9 --ingesters 9 --largest 0.4 --age 0 --minute 30` on seven cores, once:
+
+| | Recovered, s | Segments read: in calm; in the worst 10 s; over the scenario | Given up |
+|---|---|---|---|
+| A third lost | 1.9 | 2.1; 2.9; 2.2 | 0 |
+| Its return | no p99 over 441 ms | 2.1; 2.2 | 0 |
+| All query nodes replaced | **15.9** | 2.1; **12.0**; 3.2 | 0 |
+
+**When all are replaced, each zone still reads most of the tail,** since its shards are scattered through every segment, and here a segment has only eight sections. So those bytes are read about five times in all.
+One reader for all zones would make that 3.3, and move 7 GB between zones for the whole fleet. That is cheap, but Pail promises that rows cross only through the bucket. Exact ranges would take 171 gets for each commit, or 500,000 in all.
+After a lost third, the fleet's loaders make about 7,000 gets a second for a few seconds, by the table. That is more than S3 promises under one prefix, and no fewer than before.
+
+The token reads that took 9 s for 100 s after the return were not reproduced, here or in two later runs of the fleet. Their cause is not known.
+
+## The pace of a return
+
+An eighth of the shards at a time was chosen where twelve nodes share three cores. On separate machines it only left them idle. With 16 query nodes the worst backlog grew from 17 to 57 epochs while 45% of the CPU was free, and the ingesters stepped in.
+In the whole fleet's cold start a shard went unflushed for 105 s. Now flushes wait only until every shard is served. Each node takes one second replica of each signal at a time, and none while it is starved.
+
+In that cold start, the new owners of a hot shard's parts also waited for a flush by a node that was full. A replica that is refusing scans now declines to be waited for, and the wait for one flush ends after 12 s in place of 30. Neither was measured by itself.
+
+## A backlog that forms all the same
+
+Query nodes now treat a backlog of over 95 s and 4,096 commits as the ingesters do (`compact/drain.go`). Metrics are loaded first. Up to 16 nodes then each flush a run of the other shards, whoever owns them, and their replicas load nothing until little is left.
+A batch reads 1,024 commits ahead, across epochs. Waiting for the slowest get of each epoch would have held it to about twice real time at the fleet's rate.
+
+The first build of that was started on the store with 399 epochs, or 6.5 GB, under the same load. The machine was as busy, and 6 to 42% of each core was stolen.
+
+| | 220 epochs, before | 399 epochs, with the drain |
+|---|---|---|
+| Read from the bucket | 250 to 400 MB/s | 40 to 120 MB/s, of which 16 are new commits |
+| Writes | refused 144,000 times | no refusal for room, and 427 for overload in the whole run |
+| The rules' p99 under 1 s | not in 180 s | **after 330 s** |
+| Logs and traces | not in 180 s | **not in 400 s,** when 20 of 35 shards were left, and the run was stopped unaudited |
+
+So it no longer collapses, but it is slow, and three things were wrong.
+
+- **Four of the twelve drainers never began,** since they were starved for good and had the ingesters' rule. A drainer now goes on with one core.
+- **Scans of the loading metrics were refused and retried 740,000 times.** A replica that is so far behind now refuses at once, and the client waits.
+- **Loading the metrics took 270 s, for a floor of about 20.** Adding rows was 14% of the CPU. The rest was calls and gets for 24,000 small commits, the collector and the retries. So ingesters that have met a shortage now leave the CPU to those that flush metrics, while those are late.
+
+None of the three fixes has been measured against such a backlog on real processes.
+
+A test found a fourth: a shard that failed was where every batch began, and held up its neighbours. And a flood that began with a restart was never refused, because a tail that has not loaded blames nobody. It now is, once the backlog has grown by 120 epochs.
 
 ## What an outage costs the ingesters
 
@@ -73,10 +139,10 @@ Flushes of single shards do need them, as the table shows: each makes two gets f
 | In calm | A third upload of every byte. If they are written only when something is behind, replacing all query nodes finds none | Nothing |
 | What must know of them | The sweeper, deletions, repairs, `fsck` and backups | Nothing |
 
-So loading still goes through the zone's readers, and `shard/window.go`, the chaser in `shard/cover.go` and delivery's path for old commits stay. Packs would not have replaced the last of those: the newest commits are in no pack, and a node that has lost the bucket needs a reader.
+So loading still goes through the zone's readers, and `shard/window.go`, the chaser in `shard/cover.go` and delivery's path for old commits stay. What went is a node's reading by a record that its reader had sent it. Packs would not have replaced the last of those: the newest commits are in no pack, and a node that has lost the bucket needs a reader.
 
 **When packs would win.** The gets grow with the square of the load, as the messages about commits do. There are four such ingesters for each flusher, so the whole fleet makes about 6,500 gets a second in an outage, under two prefixes, and S3 promises 5,500 for each.
-That was not run. Beyond it, for a backlog that forms all the same, or if reading the segments four times at most matters on the return, build packs.
+That was not run. Beyond it, or to load a long backlog quickly, or to read the segments four times at most when all query nodes are replaced, build packs.
 
 ## Full tails still refuse a flood
 
@@ -91,7 +157,7 @@ Three ingesters had three cores, and two query nodes of 512 MiB shared one. One 
 | As it is now | 15% refused, with the cause | all answered | all answered | all answered | 432 MiB |
 
 A full tail takes only the rows of tenants that write very little. So once a flood is let in, all others of any size lose their reads, for as long as it lasts. A backfill would likewise blind its own tenant's rules.
-So the refusal stays, and leaves out what says nothing about any tenant: tails that are loading, and rows from before a replica began.
+So the refusal stays, and leaves out what says nothing about any tenant: tails that are loading, and rows from before a replica had loaded.
 
 ## Why the return took a minute with no backlog
 
@@ -113,14 +179,16 @@ Then warming was left. A flushed block of metrics has a row for each series, wit
 
 ## Timers
 
-The named durations in `internal/` are as many as before: none was added and none removed. There is one new loop, an ingester's turn in each `--compact-interval`.
-The new thresholds are four ingesters for each flusher, an eighth of the shards and at least three, and three intervals. A second replica of metrics now waits for a flush from 25 epochs on, and not from 45.
+One named duration was added, the four minutes for which a replica waits for a drain, and none was removed. There are two new loops: an ingester's turn in each `--compact-interval`, and a query node's look at each checkpoint.
+Four thresholds went: a node's four shares of a segment, the 25 epochs from which metrics waited for a flush, and the eighth with its least of three.
+Nine came: four ingesters for each flusher; two, three and five intervals for work that is put off; 4,096 commits, 16 drainers, 120 epochs, and a batch's 1,024 commits ahead and 4,096 in all. That is the wrong way round.
 
 ## What is left
 
-- None of this has run on the whole fleet, on an aged store, or after a lost third. On an aged store the old hour is warmed at the same rank as other shards' newest minutes.
-- The cores stay full for two minutes after the return, while second replicas load and the merges catch up. A shard has one replica for that long.
-- Placement gives the first nodes to join up to four times their share, and moves shards that are nearly loaded. By the logs, that is much of why the run of 360 s took longer than that of 600.
+- The reading by sections and the drain have not run on the whole fleet, or on an aged store. There the old hour is warmed at the same rank as other shards' newest minutes.
+- A long backlog of metrics loads slowly where commits are small. One call for many commits would mend much of that.
+- If no block can be written, or a chunk panics, a swamped shard refuses reads for four minutes before it loads.
 - Shares go by the number of shards and not by their bytes. A store that has never had three query nodes has three shards, so only three ingesters can help.
 - Ingesters do not purge deleted rows or mend holes. Those wait for a query node.
-- If the ingesters have no CPU to spare, a backlog forms as before, and it drains no faster. Query nodes that flush from the bucket still read for each shard by itself, and should share a batch as the ingesters do.
+- Ingesters that share their cores slow each other's writes when they flush, since the scheduler of one process cannot give way to another.
+- A query node whose loaded tail fills up still flushes that shard from the bucket by itself.
