@@ -55,3 +55,10 @@ The two refused 555,000 scans meanwhile.
 
 **The steady p99 was about 430 ms in most 10 s, and 850 in a few.** In those, one flusher was on a host that stole 15% of its time. It took 40 ms to build a segment, where others took 7, and every write of its zone paid.
 With the learned aim, 90% of the writes were held for under 45 ms, from 82.
+
+## With sheets, and each loss in turn
+
+Sheets, kept steps and the mends of the cold start and of loading have each been tried only on a few cores, or in virtual time. The questions, for a run of seven minutes at scale 1:
+
+1. Does the cold start now take 15 s?
+2. How long do a lost zone, a lost third and the replacement of all query nodes take? The first and the last have not been run on this design.
