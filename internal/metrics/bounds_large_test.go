@@ -205,6 +205,8 @@ func storeAndRead(t *testing.T, cases map[string]extreme) {
 			tail = sig.NewTail(keys.All, flushed.Blocks)
 			step("warm", func() { require.NoError(t, tail.(signal.Warmer).Warm(ctx, flushed.Blocks)) })
 			ask(tail, flushed.Blocks)
+			step("extend", func() { require.NoError(t, extend(ctx, tail, flushed.Blocks)) })
+			ask(tail, flushed.Blocks)
 
 			var merged []signal.Block
 			step("merge", func() { merged = append(merged, mergeWithin(t, sig, 2*memory, slices.Clone(flushed.Blocks))) })

@@ -3,10 +3,16 @@ package metrics
 import (
 	"context"
 	"sync"
+	"time"
+
+	"pail/internal/base/round"
 )
 
 // maxColdScans leaves room beside one tenant's scan, however long that takes.
 const maxColdScans = 2
+
+// coldRest is how many times its own length a tenant's next such scan waits after one. Each may take every core.
+const coldRest = 3
 
 // coldScans limits the scans, of all tails, that read blocks which are about to be cached. A tenant may have one.
 type coldScans struct {
@@ -18,7 +24,8 @@ type coldScans struct {
 
 type coldTenant struct {
 	running chan struct{}
-	scans   int // that run or wait
+	scans   int       // that run or wait
+	rested  time.Time // when the next may begin; running guards it
 }
 
 func newColdScans() *coldScans {
@@ -38,9 +45,11 @@ func (c *coldScans) enter(ctx context.Context, tenant string, stop <-chan struct
 	}
 	own := c.count(tenant, 1)
 	if take(own.running) {
-		if take(c.running) {
+		if own.rest(ctx, stop) && take(c.running) {
+			began := time.Now()
 			return func() {
 				<-c.running
+				own.rested = time.Now().Add(coldRest * time.Since(began))
 				<-own.running
 				c.count(tenant, -1)
 			}
@@ -49,6 +58,12 @@ func (c *coldScans) enter(ctx context.Context, tenant string, stop <-chan struct
 	}
 	c.count(tenant, -1)
 	return nil
+}
+
+// rest reports whether it has waited to the end.
+func (t *coldTenant) rest(ctx context.Context, stop <-chan struct{}) bool {
+	left := time.Until(t.rested)
+	return left <= 0 || round.Wait(ctx, stop, left) && !time.Now().Before(t.rested)
 }
 
 func (c *coldScans) count(tenant string, scans int) *coldTenant {

@@ -201,7 +201,7 @@ func (s *shard) deletedFrom(ctx context.Context, v signal.View, selector series.
 		before := len(met)
 		deleted, err := compile(ctx, d.Deletion)
 		for _, f := range deleted {
-			mayMeet := d.InBlocks || !s.warmth.done() // the warming may be reading older blocks
+			mayMeet := d.InBlocks || !s.warmth.done() || s.extension.running.Load() // those may be loading older blocks
 			if !mayMeet && err == nil {
 				mayMeet, err = s.inTail(ctx, v, selector.Narrowed(f, minTime, maxTime))
 			}
@@ -224,6 +224,7 @@ var errInTail = errors.New("the tail has a point")
 // inTail reports whether the tail or its cache has any point of a selector.
 func (s *shard) inTail(ctx context.Context, v signal.View, selector series.Selector) (bool, error) {
 	selector.Workers = 1
+	selector.LabelsOnly = true // which also finds the points of which only the time is kept
 	f, err := selector.Filter(ctx)
 	if err != nil {
 		return false, err

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,6 +72,9 @@ func live(b *testing.B, f *fleet.Fleet) *life {
 			l.compact(b, waiting)
 			waiting = nil
 		}
+		if second == flushSeconds {
+			l.askEach(b, onePiece{tail: l.tail})
+		}
 		if second >= (*fleetMinutes-latelyMinutes)*60 {
 			for range rulesPerSecond {
 				q := l.fleet.Rule(uint64(len(l.lately)), time.UnixMilli(l.now))
@@ -79,6 +83,19 @@ func live(b *testing.B, f *fleet.Fleet) *life {
 		}
 	}
 	return l
+}
+
+// askEach asks about every metric that the fleet's rules and panels do.
+func (l *life) askEach(b *testing.B, scanner signal.Scanner) {
+	const enough = 5000
+	asked := map[string]bool{}
+	for i := range uint64(enough) {
+		rule := l.fleet.Rule(i, time.UnixMilli(l.now))
+		if selector, _, _ := strings.Cut(queryOf(b, rule).Text, "{"); !asked[selector] {
+			asked[selector] = true
+			timeQuery(b, scanner, rule)
+		}
+	}
 }
 
 func (l *life) write(b *testing.B, commit signal.Ref, body []byte) []signal.Chunk {
@@ -167,23 +184,34 @@ func BenchmarkFleet(b *testing.B) {
 	b.Run("block", func(b *testing.B) { l.ask(b, onePiece{tail: l.sig.NewTail(keys.All, blocks), blocks: blocks}) })
 }
 
-// warm loads the blocks of the last minutes into a new tail, and then all of them into another.
+// warm loads the last minutes into a new tail, and then the hour of what the shard was asked for, and of a listing.
 func (l *life) warm(b *testing.B, blocks []signal.Block) {
 	var tail signal.Tail
-	load := func(blocks []signal.Block) func(*testing.B) {
+	load := func(ask func()) func(*testing.B) {
 		return func(b *testing.B) {
-			start := cpuTime()
+			var spent time.Duration
 			for b.Loop() {
 				tail = l.sig.NewTail(keys.All, blocks)
-				require.NoError(b, tail.(signal.Warmer).Warm(b.Context(), blocks))
+				start := cpuTime()
+				require.NoError(b, warm(b.Context(), tail, blocks))
+				if ask != nil {
+					ask()
+					start = cpuTime()
+					require.NoError(b, extend(b.Context(), tail, blocks))
+				}
+				spent += cpuTime() - start
 			}
 			active := float64(l.samples) / float64(*fleetMinutes*4)
-			b.ReportMetric(float64(cpuTime()-start)/float64(b.N)/active, "cpu-ns/series")
+			b.ReportMetric(float64(spent)/float64(b.N)/active, "cpu-ns/series")
 			b.ReportMetric(float64(tail.Bytes())/active, "B/series")
 		}
 	}
-	b.Run("recent", load(onePiece{blocks: blocks}.blocksIn(l.now-6*minute, l.now)))
-	b.Run("all", load(blocks))
+	b.Run("recent", load(nil))
+	b.Run("listed", load(func() {
+		_, err := query.Client{Scanner: onePiece{tail: tail}, Hasher: hasher, Tenant: tenant}.LabelNames(b.Context(), query.Match{MaxTime: l.now})
+		require.NoError(b, err)
+	}))
+	b.Run("asked", load(func() { tail.(signal.Learner).Learn(l.tail.(signal.Learner).Askings()) }))
 	if tail != nil {
 		l.ask(b, onePiece{tail: tail, blocks: blocks})
 	}
@@ -250,6 +278,8 @@ type onePiece struct {
 	refuse  error // of any charge
 	warming bool
 	tenant  string // unless it is the usual one
+	deleted []signal.Hidden
+	visible func(signal.Ref) bool // unless it sees every commit
 }
 
 func (p onePiece) blocksIn(minTime, maxTime int64) []signal.Block {
@@ -265,7 +295,8 @@ func (onePiece) Pieces(r keys.Range) []keys.Range { return []keys.Range{r} }
 func (p onePiece) Scan(ctx context.Context, r keys.Range, request []byte) ([][]byte, error) {
 	reply, err := p.tail.Scan(ctx, signal.View{
 		Tenant: cmp.Or(p.tenant, tenant), Keys: r,
-		Visible: func(signal.Ref) bool { return true },
+		Visible: func(ref signal.Ref) bool { return p.visible == nil || p.visible(ref) },
+		Deleted: p.deleted,
 		Blocks:  p.blocksIn,
 		Warming: p.warming,
 		Charge:  func(int64) error { return p.refuse },

@@ -46,7 +46,10 @@ func newGraphed(tb testing.TB, sender string, targets int) *graphed {
 	g := &graphed{TB: tb, dice: dice{rand.New(rand.NewPCG(1, 2))}, sender: sender, targets: make([]graphedTarget, targets), late: map[int][]row{}}
 	g.tail = newAt(&g.now).NewTail(keys.All, nil)
 	for range 75 * 60 {
-		g.advance()
+		if g.advance(); g.second == 30 { // so that the tail keeps the hour
+			_, err := evaluate(tb.Context(), onePiece{tail: g.tail}, "sum(requests_total) + sum(level)", g.now)
+			require.NoError(tb, err)
+		}
 	}
 	return g
 }

@@ -27,7 +27,7 @@ func New(h *keys.Hasher) signal.Signal {
 }
 
 func newMetrics(h *keys.Hasher, now func() int64) *metrics {
-	return &metrics{hasher: h, now: now, coldScans: newColdScans(), sheets: tail.NewSheets()}
+	return &metrics{hasher: h, now: now, spans: tail.UsualSpans, coldScans: newColdScans(), sheets: tail.NewSheets()}
 }
 
 // SheetsOf returns the memory for sheets of a signal that New has returned.
@@ -45,6 +45,7 @@ func DecodeOTLP(src signal.Source, protobuf []byte) (signal.Write, error) {
 type metrics struct {
 	hasher    *keys.Hasher
 	now       func() int64
+	spans     tail.Spans
 	coldScans *coldScans
 	sheets    *tail.Sheets
 }
@@ -56,7 +57,12 @@ func (m *metrics) NewTail(r keys.Range, compacted []signal.Block) signal.Tail {
 			cold = max(cold, after(c.MaxTime))
 		}
 	}
-	return &shard{Tail: tail.New(r, m.now, m.sheets), hasher: m.hasher, now: m.now, warmth: warmth{cold: cold, coldScans: m.coldScans}}
+	s := &shard{Tail: tail.New(r, m.now, cold, m.spans, m.sheets), hasher: m.hasher, now: m.now, warmth: warmth{cold: cold, coldScans: m.coldScans}}
+	s.extension.wanted = make(chan struct{}, 1)
+	if cold == math.MinInt64 {
+		s.warmth.finish()
+	}
+	return s
 }
 
 func (m *metrics) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out signal.BlockSink) error {
@@ -80,16 +86,18 @@ func (*metrics) Count(c signal.Chunk) (int, error) {
 	return counts.Rows(), err
 }
 
-// shard is a signal.Tail and a signal.Warmer.
+// shard is a signal.Tail and a signal.Learner.
 type shard struct {
 	*tail.Tail
 	hasher  *keys.Hasher
 	now     func() int64
 	warmth  warmth
 	results results
+
+	extension extension
 }
 
-var _ signal.Warmer = (*shard)(nil)
+var _ signal.Learner = (*shard)(nil)
 
 // Size implements signal.Sizer. The chunks of a service repeat its labels, so in 16 shards a sample takes five times
 // the bytes that it takes in one. By their lengths, each split would call for the next.

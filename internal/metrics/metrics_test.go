@@ -133,12 +133,15 @@ func TestHazard20ARetryAfterMergingAndRestartingCountsOnce(t *testing.T) {
 	require.EqualValues(t, 10, b.Blocks()[0].Contents().Rows)
 }
 
-func TestTheLastHourNeedsNoBlocks(t *testing.T) {
+func TestTheLastHourOfAMetricThatIsAskedForNeedsNoBlocks(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, nil)
 	for i := range 60 {
 		b.now += 2 * minute
 		b.write(scrape(b.now, 20*i, 20*i+600))
+		if i == 0 {
+			b.check("count(m)")
+		}
 		b.compact()
 	}
 	for _, restart := range []bool{false, true} {
@@ -179,6 +182,8 @@ func TestIdleSeriesLeaveMemoryAndSheddingLosesNothing(t *testing.T) {
 	advance := func(rows []row) {
 		chunks := writeOf(t, tenant, nil, rows...).Chunks
 		require.NoError(t, tail.Add(0, chunks))
+		_, err := evaluate(t.Context(), onePiece{tail: tail}, "count(m)", now) // so that it keeps the hour
+		require.NoError(t, err)
 		require.NoError(t, sig.Flush(t.Context(), keys.All, chunks, sink))
 		tail.Trim(t.Context(), func(signal.Ref) signal.Fate { return signal.Compacted })
 		now += 10 * minute

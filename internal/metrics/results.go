@@ -140,6 +140,7 @@ func (s *shard) Bytes() int64 { return s.Tail.Bytes() + s.results.bytes.Load() }
 func (s *shard) Trim(ctx context.Context, fate func(signal.Ref) signal.Fate) {
 	s.results.shrink(maxResultsBytes, s.now()-resultLife)
 	s.Tail.Trim(ctx, fate)
+	s.extension.ring()
 }
 
 func (s *shard) Shed(ctx context.Context) {

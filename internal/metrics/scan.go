@@ -12,21 +12,28 @@ import (
 // scan deals out the series of the tail and the blocks as one. It reads blocks only
 // for the time before the tail's cache is complete.
 func (s *shard) scan(ctx context.Context, v signal.View, f *series.Filter, work series.Work) error {
-	if v.Warming {
-		done, err := s.warmth.await(ctx, v.Tenant, f)
+	pinned, from, err := s.pin(ctx, v, f)
+	if err != nil {
+		return err
+	}
+	awaited := s.Ask(v.Tenant, pinned)
+	if len(awaited) > 0 {
+		s.extension.ring()
+	}
+	if v.Warming && s.warmth.loads(v.Tenant, f, awaited) {
+		pinned.Release()
+		done, err := s.warmth.await(ctx, v.Tenant, f, awaited)
 		if err != nil {
 			return err
 		}
 		defer done()
-	}
-	loaded := s.warmth.from(v.Tenant, f) // first, since it falls after the points are in the tail
-	pinned, err := s.PinWithSheets(ctx, v, f, loaded)
-	if err != nil {
-		return err
+		if pinned, from, err = s.pin(ctx, v, f); err != nil {
+			return err
+		}
 	}
 	defer pinned.Release()
 	older := *f
-	if from := max(loaded, pinned.From); from != never {
+	if from != never {
 		if f.MinTime >= from {
 			return pinned.Spread(ctx, work)
 		}
@@ -43,6 +50,15 @@ func (s *shard) scan(ctx context.Context, v signal.View, f *series.Filter, work 
 		return err
 	}
 	return pinned.Spread(ctx, work)
+}
+
+// pin also returns the time from which the tail alone is enough.
+func (s *shard) pin(ctx context.Context, v signal.View, f *series.Filter) (pinned *tail.Pinned, from int64, err error) {
+	loaded := s.warmth.from(v.Tenant, f) // first, since it falls after the points are in the tail
+	if pinned, err = s.PinWithSheets(ctx, v, f, loaded); err != nil {
+		return nil, 0, err
+	}
+	return pinned, max(loaded, pinned.From), nil
 }
 
 // scanBlocks deals out the families that blocks have, with their points in the tail up to some later time. It takes those out of pinned.

@@ -48,7 +48,9 @@ type drawnTail struct {
 }
 
 func (t drawnTail) Scan(ctx context.Context, v signal.View, request []byte) ([]byte, error) {
-	v.Deleted, v.Uncached = t.of.deleted, t.of.uncached
+	if v.Uncached = t.of.uncached; v.Tenant == tenant {
+		v.Deleted = t.of.deleted
+	}
 	return t.shard.Scan(block.WithSizes(ctx, t.of.sizes), v, request)
 }
 

@@ -59,6 +59,9 @@ func BenchmarkStrands(b *testing.B) {
 			tail := sig.NewTail(keys.All, merged.Blocks)
 			require.NoError(b, tail.(signal.Warmer).Warm(b.Context(), merged.Blocks))
 			const text = `sum(rate(jobs_total{job="api"}[5m]))`
+			_, err := evaluate(b.Context(), onePiece{tail: tail}, text, now)
+			require.NoError(b, err)
+			require.NoError(b, extend(b.Context(), tail, merged.Blocks))
 			for kind, q := range map[string]query.Query{"rule": {Text: text, Start: now, End: now}, "panel": {Text: text, Start: now - 50*minute, End: now, Step: interval}} {
 				b.Run(kind, func(b *testing.B) {
 					start := cpuTime()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,57 +20,64 @@ import (
 // never is the time from which a cache is complete that lacks a point at the end of time.
 const never = math.MaxInt64
 
-// warmth says how much a tail has loaded of the blocks that were there before it. The
-// families are divided into ranges, each of which is loaded backwards in time.
+// warmth says how much a tail has loaded of the recent points of the blocks that were there before it.
+// The families are divided into ranges, and those that most scans wait for are loaded first.
 type warmth struct {
-	// cold is the time from which those blocks have no points. It holds until there are ranges.
+	// cold is the time from which those blocks have no points.
 	cold   int64
 	ranges atomic.Pointer[[]*warmRange]
-	// halted means that the last call of Warm has returned, so that nothing is about to be loaded.
-	halted    atomic.Bool
+	// stalled means that the last Warm or Extend has failed, so that nothing is about to be loaded.
+	stalled   atomic.Bool
 	progress  round.Broadcast
 	coldScans *coldScans
 }
 
 type warmRange struct {
 	block.Range
-	// from is the time from which all its points are loaded. It falls only after they are.
-	from atomic.Int64
+	loaded atomic.Bool
+	// wanted counts how often scans have waited for it.
+	wanted atomic.Int64
 }
 
 // after returns the time that follows t, or never.
 func after(t int64) int64 { return min(t, never-1) + 1 }
 
-// from returns the time from which all is loaded that a filter may match.
+// from returns the time from which all is loaded that a filter may match, as far as the tail itself cannot tell.
 func (w *warmth) from(tenant string, f *series.Filter) int64 {
 	ranges := w.ranges.Load()
-	if ranges == nil {
+	if ranges == nil || slices.ContainsFunc(*ranges, func(r *warmRange) bool { return r.lacks(tenant, f) }) {
 		return w.cold
 	}
-	from := int64(math.MinInt64)
-	for _, r := range *ranges {
-		loaded := r.from.Load()
-		if loaded > from && r.MayHold(tenant, f) {
-			from = loaded
-		}
-	}
-	return from
+	return math.MinInt64
 }
 
-// done reports whether all has been loaded that ever will be.
+func (r *warmRange) lacks(tenant string, f *series.Filter) bool {
+	return !r.loaded.Load() && r.MayHold(tenant, f)
+}
+
+// finish notes that the tail alone knows from now on what it lacks.
+func (w *warmth) finish() { w.ranges.Store(new([]*warmRange)) }
+
+// done reports whether Warm has succeeded, or has nothing to load.
 func (w *warmth) done() bool {
 	ranges := w.ranges.Load()
 	return ranges != nil && len(*ranges) == 0
 }
 
-// await returns when what a filter may match is loaded, or when the scan may read the blocks for it. Few
-// may at a time. They do what the warming is about to do for all, so many would keep that from ending.
-func (w *warmth) await(ctx context.Context, tenant string, f *series.Filter) (done func(), err error) {
+// loads reports whether what a scan would read from blocks is about to be loaded.
+func (w *warmth) loads(tenant string, f *series.Filter, awaited []*tail.Asking) bool {
+	return !w.stalled.Load() && (f.MinTime < w.from(tenant, f) || slices.ContainsFunc(awaited, (*tail.Asking).Pending))
+}
+
+// await returns when that is no longer so, or when the scan may read the blocks itself. Few
+// may at a time. They do what the loading is about to do for all, so many would keep that from ending.
+func (w *warmth) await(ctx context.Context, tenant string, f *series.Filter, awaited []*tail.Asking) (done func(), err error) {
 	for {
 		progress := w.progress.Next()
-		if w.halted.Load() || w.from(tenant, f) <= f.MinTime {
+		if !w.loads(tenant, f, awaited) {
 			return func() {}, sched.Yield(ctx)
 		}
+		w.want(tenant, f)
 		sched.Pause(ctx)
 		began := time.Now()
 		if leave := w.coldScans.enter(ctx, tenant, progress); leave != nil {
@@ -82,83 +90,110 @@ func (w *warmth) await(ctx context.Context, tenant string, f *series.Filter) (do
 	}
 }
 
-// Warm implements signal.Warmer. It takes the blocks of a few minutes at a time, the newest
-// first, since those are all that most queries need. After a failure it goes on where it was.
-func (s *shard) Warm(ctx context.Context, blocks []signal.Block) error {
-	s.warmth.halted.Store(false)
-	defer s.warmth.progress.Notify()
-	defer s.warmth.halted.Store(true)
-	blocks = slices.Clone(blocks)
-	slices.SortStableFunc(blocks, func(a, b signal.Block) int { return cmp.Compare(b.Contents().MaxTime, a.Contents().MaxTime) })
-	for len(blocks) > 0 && blocks[0].Contents().MaxTime >= s.DropOld() {
-		oldest := min(blocks[0].Contents().MaxTime, s.now()) - tail.RecentSpan
-		n := 1
-		for n < len(blocks) && blocks[n].Contents().MaxTime >= max(oldest, s.Horizon()) {
-			n++
+func (w *warmth) want(tenant string, f *series.Filter) {
+	if ranges := w.ranges.Load(); ranges != nil {
+		for _, r := range *ranges {
+			if r.lacks(tenant, f) {
+				r.wanted.Add(1)
+			}
 		}
-		from := int64(math.MinInt64)
-		if n < len(blocks) {
-			from = after(blocks[n].Contents().MaxTime)
-		}
-		if err := s.warmBack(ctx, blocks[:n], from); err != nil {
-			return err
-		}
-		blocks = blocks[n:]
 	}
-	// The rest is before the horizon, so from now on the tail alone knows what it lacks.
-	s.warmth.ranges.Store(new([]*warmRange))
-	return nil
 }
 
-// warmBack loads blocks which, with those loaded before, hold every point from some time on.
-func (s *shard) warmBack(ctx context.Context, blocks []signal.Block, from int64) error {
-	memory := memoryOf(ctx)
-	replay, err := block.NewReplay(ctx, s.hasher, blocks, memory)
-	if err != nil {
-		return err
-	}
-	ranges, err := s.warmth.divide(ctx, blocks)
-	if err != nil {
-		return err
-	}
-	// One range more than there are cores keeps them busy while it is fetched.
-	each := replay.Memory + tail.LoaderBytes
-	atOnce := max(1, min(int64(len(ranges)), int64(sched.Cores(ctx)+1), memory/each))
-	if err := sched.TaskOf(ctx).Reserve(ctx, atOnce*each); err != nil {
-		return err
-	}
-	return round.Each(ctx, ranges, int(atOnce), func(ctx context.Context, r *warmRange) error {
-		loaded := r.from.Load()
-		last := loaded
-		if loaded != never {
-			last--
+// try runs some loading, and lets the scans go that wait for it if it fails or panics.
+func (w *warmth) try(load func() error) error {
+	failed := true
+	w.stalled.Store(false)
+	defer func() {
+		w.stalled.Store(failed)
+		w.progress.Notify()
+	}()
+	err := load()
+	failed = err != nil
+	return err
+}
+
+// Warm implements signal.Warmer. It loads the last few minutes, which are all that most rules need. After a failure it goes on where it was.
+func (s *shard) Warm(ctx context.Context, blocks []signal.Block) error {
+	return s.warmth.try(func() error {
+		from := s.DropUnasked()
+		if blocks = between(blocks, from, math.MaxInt64); from < s.warmth.cold && len(blocks) > 0 {
+			if err := s.warmRanges(ctx, blocks, from); err != nil {
+				return err
+			}
 		}
-		loader := s.NewLoader(last)
-		if err := replay.Read(ctx, r.Range, loader.From, last, loader); err != nil {
+		s.Warmed(from)
+		s.warmth.finish()
+		return nil
+	})
+}
+
+// between returns the blocks that may have points between two times.
+func between(blocks []signal.Block, minTime, maxTime int64) []signal.Block {
+	return slices.DeleteFunc(slices.Clone(blocks), func(b signal.Block) bool {
+		return b.Contents().MaxTime < minTime || maxTime < b.Contents().MinTime
+	})
+}
+
+func (s *shard) warmRanges(ctx context.Context, blocks []signal.Block, from int64) error {
+	replay, err := block.NewReplay(ctx, s.hasher, blocks, memoryOf(ctx))
+	if err != nil {
+		return err
+	}
+	left, err := s.warmth.unloaded(ctx, replay)
+	if err != nil {
+		return err
+	}
+	atOnce, err := reserveFor(ctx, replay, len(left))
+	if err != nil {
+		return err
+	}
+	var choosing sync.Mutex
+	return round.Each(ctx, make([]struct{}, len(left)), atOnce, func(ctx context.Context, _ struct{}) error {
+		if err := sched.Yield(ctx); err != nil {
 			return err
 		}
-		loader.Finish()
-		r.from.Store(min(loaded, from))
+		choosing.Lock()
+		r := slices.MaxFunc(left, func(a, b *warmRange) int { return cmp.Compare(a.wanted.Load(), b.wanted.Load()) })
+		left = slices.DeleteFunc(left, func(other *warmRange) bool { return other == r })
+		choosing.Unlock()
+		if err := load(ctx, replay, []block.Range{r.Range}, s.RecentLoader(from)); err != nil {
+			return err
+		}
+		r.loaded.Store(true)
 		s.warmth.progress.Notify()
 		return nil
 	})
 }
 
-// divide returns the ranges. The first call makes them to suit the largest of some blocks.
-func (w *warmth) divide(ctx context.Context, blocks []signal.Block) ([]*warmRange, error) {
-	if ranges := w.ranges.Load(); ranges != nil {
-		return *ranges, nil
+// reserveFor returns how many of some loads may run at once. One more than there are cores keeps those busy while it fetches.
+func reserveFor(ctx context.Context, replay *block.Replay, loads int) (atOnce int, err error) {
+	each := replay.Memory + tail.LoaderBytes
+	atOnce = max(1, min(loads, sched.Cores(ctx)+1, int(memoryOf(ctx)/each)))
+	return atOnce, sched.TaskOf(ctx).Reserve(ctx, int64(atOnce)*each)
+}
+
+func load(ctx context.Context, replay *block.Replay, ranges []block.Range, loader *tail.Loader) error {
+	err := replay.Read(ctx, ranges, loader.From, loader.Last, loader)
+	if err == nil {
+		loader.Finish()
 	}
-	largest := slices.MaxFunc(blocks, func(a, b signal.Block) int { return cmp.Compare(a.Size(), b.Size()) })
-	parts, err := block.Divide(ctx, largest)
-	if err != nil {
-		return nil, err
+	return err
+}
+
+// unloaded returns the ranges that are yet to be loaded. The first call makes them.
+func (w *warmth) unloaded(ctx context.Context, replay *block.Replay) ([]*warmRange, error) {
+	if w.ranges.Load() == nil {
+		parts, err := replay.Divide(ctx)
+		if err != nil {
+			return nil, err
+		}
+		ranges := make([]*warmRange, len(parts))
+		for i, part := range parts {
+			ranges[i] = &warmRange{Range: part}
+		}
+		w.ranges.Store(&ranges)
+		w.progress.Notify() // so that the scans say what they wait for
 	}
-	ranges := make([]*warmRange, len(parts))
-	for i, part := range parts {
-		ranges[i] = &warmRange{Range: part}
-		ranges[i].from.Store(w.cold)
-	}
-	w.ranges.Store(&ranges)
-	return ranges, nil
+	return slices.DeleteFunc(slices.Clone(*w.ranges.Load()), func(r *warmRange) bool { return r.loaded.Load() }), nil
 }

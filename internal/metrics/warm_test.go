@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
@@ -66,16 +68,19 @@ func TestWarmingTakesTheLastMinutesFirstAndGoesOnAfterAMerge(t *testing.T) {
 	cached := func(span string) (float64, error) {
 		return evaluate(t.Context(), onePiece{tail: tail, blocks: allUnreadable(blocks)}, "sum(count_over_time(m["+span+"]))", epoch)
 	}
-	require.ErrorIs(t, warm(t.Context(), tail, append(allUnreadable(blocks[:20]), blocks[20:]...)), errUnreadable)
+	require.NoError(t, warm(t.Context(), tail, append(allUnreadable(blocks[:33]), blocks[33:]...)))
 	count, err := cached("5m")
 	require.NoError(t, err)
 	assert.EqualValues(t, 5*300, count)
 	_, err = cached("15m")
 	require.ErrorIs(t, err, errUnreadable)
+	require.ErrorIs(t, extend(t.Context(), tail, append(allUnreadable(blocks[:20]), blocks[20:]...)), errUnreadable)
+	_, err = cached("15m")
+	require.ErrorIs(t, err, errUnreadable)
 
-	// The newest block now also has the oldest rows, and all the others are loaded already.
+	// The newest block now also has the oldest rows, and another is loaded already.
 	merged := []signal.Block{mergeOf(t, append(slices.Clone(blocks[:26]), blocks[39])...), mergeOf(t, blocks[33:39]...), mergeOf(t, blocks[26:33]...)}
-	require.NoError(t, warm(t.Context(), tail, merged))
+	require.NoError(t, extend(t.Context(), tail, merged))
 	count, err = cached("1h")
 	require.NoError(t, err)
 	assert.EqualValues(t, 40*300, count)
@@ -130,6 +135,22 @@ func TestWhileACacheWarmsOneScanReadsBlocksAndTheOthersWaitForIt(t *testing.T) {
 	}
 }
 
+func TestScansThatReadBlocksWhileACacheWarmsLeaveItThreeQuartersOfTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cold := newColdScans()
+		began := time.Now()
+		var scans sync.WaitGroup
+		for range 3 {
+			scans.Go(func() {
+				defer cold.enter(t.Context(), tenant, nil)()
+				time.Sleep(time.Second)
+			})
+		}
+		scans.Wait()
+		assert.Equal(t, 9*time.Second, time.Since(began))
+	})
+}
+
 func TestWhileACacheWarmsOneTenantsScansDoNotHoldUpAnothers(t *testing.T) {
 	blocks := flushEachMinute(t, 1, func(at int64) []row { return scrape(at, 0, 300) })
 	synctest.Test(t, func(t *testing.T) {
@@ -161,14 +182,26 @@ func TestWarmingAgainLoadsOnlyThePointsThatMayBeMissing(t *testing.T) {
 		}
 		return rows
 	})
-	// Late points make the two overlap.
-	newer := mergeOf(t, append(slices.Clone(blocks[20:]), blocks[18])...)
-	older := unreadable{mergeOf(t, blocks[:20]...)}
-	tail := atEpoch().NewTail(keys.All, blocks)
-	require.ErrorIs(t, warm(t.Context(), tail, []signal.Block{newer, older}), errUnreadable)
-	once := tail.Bytes()
-	require.ErrorIs(t, warm(t.Context(), tail, []signal.Block{newer, older}), errUnreadable)
-	assert.Less(t, tail.Bytes(), once*9/8)
+	// Late points make the two overlap, and the newer one reaches far back from the recent minutes.
+	merged := []signal.Block{mergeOf(t, append(slices.Clone(blocks[20:]), blocks[18])...), mergeOf(t, blocks[:20]...)}
+	loaded := func(failures int) int64 {
+		tail := atEpoch().NewTail(keys.All, blocks)
+		for range 1 + failures {
+			require.NoError(t, warm(t.Context(), tail, merged))
+		}
+		recent := tail.Bytes()
+		_, err := evaluate(t.Context(), onePiece{tail: tail}, "sum(m)", epoch)
+		require.NoError(t, err)
+		for range failures {
+			require.ErrorIs(t, extend(t.Context(), tail, []signal.Block{merged[0], unreadable{merged[1]}}), errUnreadable)
+		}
+		for range 1 + failures {
+			require.NoError(t, extend(t.Context(), tail, merged))
+		}
+		assert.Less(t, recent, tail.Bytes()/2)
+		return tail.Bytes()
+	}
+	assert.Equal(t, loaded(0), loaded(2))
 }
 
 // manyGroups returns rows of 70 names, which fill more row groups than that.

@@ -150,9 +150,13 @@ func (s *Server) run(r, parent *replica) {
 	var inheritance []held
 	if parent != nil {
 		inheritance = parent.intact()
+		r.inheritAskings(parent)
 	}
 	s.work.Go(func() { s.follow(r, inheritance) })
-	s.work.Go(func() { s.warm(r) })
+	s.work.Go(func() {
+		s.warm(r)
+		s.learn(r)
+	})
 	s.work.Go(func() { s.tidy(r) })
 }
 

@@ -24,6 +24,8 @@ type Others interface {
 	Served(kind signal.Kind, span keys.Range) bool
 	// AskToFlush tells them that a replica waits for the flush that begins at a watermark, and reports whether that is likely to come.
 	AskToFlush(ctx context.Context, kind signal.Kind, span keys.Range, watermark uint64) bool
+	// Askings returns those of each that serves the keys. See signal.Learner.
+	Askings(ctx context.Context, kind signal.Kind, span keys.Range) [][]byte
 }
 
 // FlushesCheaply reports whether a new replica of some keys may as well wait for this node's flush. That is not so if this

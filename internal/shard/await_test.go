@@ -31,6 +31,10 @@ func (o *other) AskToFlush(context.Context, signal.Kind, keys.Range, uint64) boo
 	return !o.gone.Load()
 }
 
+func (o *other) Askings(context.Context, signal.Kind, keys.Range) [][]byte {
+	return [][]byte{[]byte("the other's")}
+}
+
 // startBeside starts a Server whose replica has missed so many commits, which another replica has.
 func (g *rig) startBeside(missed int) *other {
 	for range missed {

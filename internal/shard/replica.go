@@ -56,6 +56,8 @@ type replica struct {
 	// doubtedEpoch is the last whose commits a repair may have changed after some replicas had read them.
 	// Their flush may have other rows than this tail.
 	doubtedEpoch uint64
+	// taught means that the replica which it was split from has told it what to cache, and answers meanwhile.
+	taught bool
 
 	life context.Context // ends when it is dropped
 	stop context.CancelFunc

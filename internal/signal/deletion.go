@@ -127,7 +127,7 @@ func (l *Loan) Repay() {
 // Hidden is a Deletion whose rows a scan must leave out. They may be in the tail.
 type Hidden struct {
 	Deletion
-	// InBlocks means that they may be in the view's blocks too.
+	// InBlocks means that they may be in the view's blocks too, or in older ones that a Learner may yet be given.
 	InBlocks bool
 }
 

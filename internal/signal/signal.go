@@ -265,6 +265,19 @@ type Warmer interface {
 	Shed(ctx context.Context)
 }
 
+// Learner is a Warmer whose Warm loads only the newest rows. It caches older ones of what scans ask for.
+type Learner interface {
+	Warmer
+	// Wanted fires when Extend should be called, and after each Trim.
+	Wanted() <-chan struct{}
+	// Extend loads the older rows that are lacking, once Warm has succeeded. blocks returns such blocks as Warm is given, which
+	// also hold all that has been trimmed by then. It runs as Warm does, and makes Wanted fire if it fails.
+	Extend(ctx context.Context, blocks func() []Block) error
+	// Askings returns what has lately been asked for, and Learn takes that from another tail.
+	Askings() []byte
+	Learn(askings []byte)
+}
+
 // View is one snapshot of some keys, pinned for the length of a scan.
 type View struct {
 	Tenant string
@@ -291,7 +304,7 @@ type View struct {
 	// Borrow is Charge for what one step of reading a block holds until that step ends. How much
 	// that is follows from caches, timing and other rows, so it does not count toward the query's limit.
 	Borrow func(bytes int64) error
-	// Warming means that Warmer.Warm is running, or is about to.
+	// Warming means that Warmer.Warm is running or is about to, or that Learner.Extend will be once it is wanted.
 	Warming bool
 	// Uncached means that the scan must neither use nor keep the results of queries. What is decoded from blocks it may.
 	Uncached bool

@@ -112,11 +112,11 @@ func (s costlySignal) Merge(ctx context.Context, inputs []signal.Block, horizon 
 
 func (s costlySignal) NewTail(r keys.Range, compacted []signal.Block) signal.Tail {
 	tail := &costlyTail{Tail: s.Signal.NewTail(r, compacted), keys: r, signal: s}
-	warmer, ok := tail.Tail.(signal.Warmer)
+	warmer, ok := tail.Tail.(signal.Learner)
 	if !ok {
 		return tail
 	}
-	costly := &costlyWarmer{costlyTail: tail, Warmer: warmer}
+	costly := &costlyWarmer{costlyTail: tail, Learner: warmer}
 	if len(compacted) > 0 {
 		tail.cold.Store(true)
 		costly.step = times(s.host.Costs.Warm/warmSteps, float64(r.Hi-r.Lo)/math.MaxUint64)
@@ -180,7 +180,7 @@ func (t *costlyTail) Scan(ctx context.Context, v signal.View, request []byte) ([
 // Like the real one, it goes on where it was after a failure.
 type costlyWarmer struct {
 	*costlyTail
-	signal.Warmer
+	signal.Learner
 	step time.Duration
 	paid int // steps
 }
@@ -194,5 +194,5 @@ func (w *costlyWarmer) Warm(ctx context.Context, blocks []signal.Block) error {
 			w.cold.Store(false)
 		}
 	}
-	return w.Warmer.Warm(ctx, blocks)
+	return w.Learner.Warm(ctx, blocks)
 }

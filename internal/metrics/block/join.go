@@ -34,7 +34,6 @@ func (p *pacer) did(ctx context.Context, bytes int) error {
 
 // joiner reads several blocks as one.
 type joiner struct {
-	within  *Range
 	readers []*reader // those with rows left, the oldest block first
 	// Of the readers, some stand at the current family, and of those some at the current series.
 	inFamily, inSeries []*reader
@@ -45,9 +44,9 @@ type joiner struct {
 }
 
 // join visits the rows of blocks in their order. The rows of one series come in the order of their
-// first points. It reads the row groups that choose returns, and the families in a range, unless that is nil.
-func join(ctx context.Context, blocks []signal.Block, within *Range, choose func(*file) []int, visit func(r *Row, newSeries bool) error) error {
-	j := joiner{within: within, visit: visit}
+// first points. It reads the row groups that choose returns, and the families in some ranges, unless those are nil.
+func join(ctx context.Context, blocks []signal.Block, within []Range, choose func(*file) []int, visit func(r *Row, newSeries bool) error) error {
+	j := joiner{visit: visit}
 	err := j.open(ctx, blocks, choose)
 	defer func() {
 		for _, r := range j.readers {
@@ -56,8 +55,13 @@ func join(ctx context.Context, blocks []signal.Block, within *Range, choose func
 	}()
 	for err == nil && len(j.readers) > 0 {
 		j.inFamily = least(j.inFamily, j.readers, func(a, b *reader) int { return a.Compare(&b.Family) })
-		if within != nil && within.endsBy(&j.inFamily[0].Family) {
-			break
+		if family := &j.inFamily[0].Family; within != nil {
+			if within = from(within, family); len(within) == 0 {
+				break
+			}
+			if family.Compare(&within[0].first) < 0 {
+				err = j.skipTo(ctx, &within[0].first)
+			}
 		}
 		for err == nil && len(j.inFamily) > 0 {
 			j.inSeries = least(j.inSeries, j.inFamily, func(a, b *reader) int { return bytes.Compare(a.Set, b.Set) })
@@ -67,7 +71,27 @@ func join(ctx context.Context, blocks []signal.Block, within *Range, choose func
 	return err
 }
 
-// open makes a reader at the first wanted row of each block that has any.
+// skipTo moves the readers that stand at the current family to a later one.
+func (j *joiner) skipTo(ctx context.Context, f *series.Family) error {
+	for _, r := range j.inFamily {
+		more := true
+		for more && r.Compare(f) < 0 {
+			r.next = r.familyEnd
+			more = r.advance(ctx)
+		}
+		if r.err != nil {
+			return r.err
+		}
+		if !more {
+			j.readers = without(j.readers, r)
+			r.close()
+		}
+	}
+	j.inFamily = j.inFamily[:0]
+	return nil
+}
+
+// open makes a reader at the first row of each block that has any.
 func (j *joiner) open(ctx context.Context, blocks []signal.Block, choose func(*file) []int) error {
 	j.readers = make([]*reader, len(blocks))
 	err := round.Each(ctx, indexes(len(blocks)), parallelReads, func(ctx context.Context, i int) error {
@@ -76,11 +100,9 @@ func (j *joiner) open(ctx context.Context, blocks []signal.Block, choose func(*f
 			return err
 		}
 		r := newReader(f, choose(&f))
-		for r.advance(ctx) {
-			if j.within == nil || r.newFamily && r.Compare(&j.within.first) >= 0 {
-				j.readers[i] = r
-				return nil
-			}
+		if r.advance(ctx) {
+			j.readers[i] = r
+			return nil
 		}
 		r.close()
 		return r.err

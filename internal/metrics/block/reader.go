@@ -31,7 +31,7 @@ type reader struct {
 	fetched   []columns.Pages
 	rows      *vectors
 	next, end int
-	entries   familyEntries // of the row before, in this group
+	familyEnd int // the row of this group up to which all have the entries of the current one
 	begun     bool
 	err       error
 }
@@ -61,10 +61,9 @@ func (r *reader) advance(ctx context.Context) bool {
 	rows := r.rows
 	i := r.next
 	r.next++
-	entries := rows.entries(i)
 	r.newFamily = false
-	if i == 0 || entries != r.entries {
-		r.entries = entries
+	if i == 0 || i == r.familyEnd {
+		r.familyEnd = rows.familyEnd(i)
 		r.err = r.readFamily(i)
 		if r.err != nil {
 			return false
@@ -80,6 +79,18 @@ func (r *reader) advance(ctx context.Context) bool {
 
 func (v *vectors) entries(row int) familyEntries {
 	return familyEntries{v[tenantColumn].Entry(row), v[nameColumn].Entry(row), v[jobColumn].Entry(row), v[streamColumn].Ints[row]}
+}
+
+// familyEnd returns the first row after one whose entries are not the same.
+func (v *vectors) familyEnd(row int) int {
+	tenants, streams, names, jobs := v[tenantColumn].Index, v[streamColumn].Ints, v[nameColumn].Index, v[jobColumn].Index
+	end := row + 1
+	for rows := min(len(tenants), len(names), len(jobs)); end < rows; end++ { // a column without a dictionary has no index
+		if names[end] != names[row] || jobs[end] != jobs[row] || tenants[end] != tenants[row] || streams[end] != streams[row] {
+			break
+		}
+	}
+	return end
 }
 
 // family shares the texts that are those of an earlier one.

@@ -1,7 +1,10 @@
 package block
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"sort"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/round"
@@ -16,9 +19,39 @@ const rangeRows = 32 * flushedGroupRows
 // Range is the families from first up to end, in the order of rows.
 type Range struct{ first, end series.Family }
 
-// Divide returns ranges that cover all families, each with a like part of b.
-func Divide(ctx context.Context, b signal.Block) ([]Range, error) {
-	f, err := open(ctx, b)
+// OfName returns the range of a metric's samples.
+func OfName(tenant, name string) Range {
+	return Range{series.Family{Tenant: tenant, Name: name}, series.Family{Tenant: tenant, Name: name + "\x00"}}
+}
+
+// OfStream returns the range of all that a tenant has in a stream.
+func OfStream(tenant string, stream series.Stream) Range {
+	return Range{series.Family{Tenant: tenant, Stream: stream}, series.Family{Tenant: tenant, Stream: stream + 1}}
+}
+
+// Clip returns the families that are in both ranges.
+func (r Range) Clip(o Range) Range {
+	if r.first.Compare(&o.first) < 0 {
+		r.first = o.first
+	}
+	if r.end.Compare(&o.end) > 0 {
+		r.end = o.end
+	}
+	return r
+}
+
+// After returns the families of r that follow those of o, which overlaps it.
+func (r Range) After(o Range) Range { return Range{o.end, r.end} }
+
+// Overlaps reports whether some family is in both ranges.
+func (r Range) Overlaps(o Range) bool {
+	both := r.Clip(o)
+	return !both.endsBy(&both.first)
+}
+
+// Divide returns ranges that cover all families, each with a like part of the largest block.
+func (p *Replay) Divide(ctx context.Context) ([]Range, error) {
+	f, err := open(ctx, slices.MaxFunc(slices.Concat(p.joins...), func(a, b signal.Block) int { return cmp.Compare(a.Size(), b.Size()) }))
 	if err != nil {
 		return nil, err
 	}
@@ -38,13 +71,18 @@ func Divide(ctx context.Context, b signal.Block) ([]Range, error) {
 }
 
 // MayHold reports whether a filter could match any family of r.
-func (r *Range) MayHold(tenant string, f *series.Filter) bool {
+func (r Range) MayHold(tenant string, f *series.Filter) bool {
 	e := extent{r.first, r.end}
 	return e.mayHold(tenant, f)
 }
 
 // endsBy reports whether f and all that follows it are past r.
-func (r *Range) endsBy(f *series.Family) bool { return f.Compare(&r.end) >= 0 }
+func (r Range) endsBy(f *series.Family) bool { return f.Compare(&r.end) >= 0 }
+
+// from returns those of some ranges in order that do not end by a family.
+func from(ranges []Range, f *series.Family) []Range {
+	return ranges[sort.Search(len(ranges), func(i int) bool { return !ranges[i].endsBy(f) }):]
+}
 
 // Receiver takes what Replay reads. Nothing that it is given stays valid after the call.
 type Receiver interface {
@@ -89,12 +127,12 @@ func NewReplay(ctx context.Context, h *keys.Hasher, blocks []signal.Block, memor
 	return r, nil
 }
 
-// Read gives to a Receiver, still encoded, the rows of a range that overlap a span of time, both ends included.
-func (p *Replay) Read(ctx context.Context, within Range, minTime, maxTime int64, to Receiver) error {
+// Read gives to a Receiver, still encoded, the rows that overlap a span of time, both ends included, of some ranges that are in order.
+func (p *Replay) Read(ctx context.Context, within []Range, minTime, maxTime int64, to Receiver) error {
 	choose := func(f *file) (groups []int) {
 		for group := range f.extents {
 			e := &f.extents[group]
-			if e.last.Compare(&within.first) >= 0 && !within.endsBy(&e.first) && f.overlaps(group, minTime, maxTime) {
+			if rest := from(within, &e.first); len(rest) > 0 && e.last.Compare(&rest[0].first) >= 0 && f.overlaps(group, minTime, maxTime) {
 				groups = append(groups, group)
 			}
 		}
@@ -118,7 +156,7 @@ func (p *Replay) Read(ctx context.Context, within Range, minTime, maxTime int64,
 		return damaged("points", to.Add(&r.Part))
 	}
 	for _, blocks := range p.joins {
-		if err := join(ctx, blocks, &within, choose, visit); err != nil {
+		if err := join(ctx, blocks, within, choose, visit); err != nil {
 			return err
 		}
 	}

@@ -3,9 +3,11 @@ package query
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
 
 	"pail/internal/base/wire"
 	"pail/internal/metrics/series"
@@ -38,10 +40,37 @@ func (p Piece) count(ctx context.Context, s series.Selector) (Cardinality, error
 	counts := Cardinality{}
 	memory := signal.Tab{Charge: p.Charge}
 	var builder labels.ScratchBuilder
-	return counts, p.scan(ctx, s, func(one *series.Series) error {
+	var spelled []byte
+	counted := map[xxh3.Uint128]struct{}{} // a listing may visit a series more than once
+	reader := p.reader()
+	reader.Stored = p.notingScattered
+	s.LabelsOnly = true
+	return counts, reader.List(ctx, s, func(one *series.Series) error {
+		const countedBytes = 40
+		set := one.Labels(&builder)
+		spelled = set.Bytes(spelled)
+		before := len(counted)
+		if counted[xxh3.Hash128(spelled)] = struct{}{}; len(counted) == before {
+			return nil
+		}
+		memory.Unpaid += countedBytes
 		counts.add(labels.Label{}, 1, &memory)
-		one.Labels(&builder).Range(func(l labels.Label) { counts.add(l, 1, &memory) })
+		set.Range(func(l labels.Label) { counts.add(l, 1, &memory) })
 		return memory.Add(0)
+	})
+}
+
+// notingScattered is p.Stored, and calls p.Whole for each series whose other replicas may be in another piece.
+func (p Piece) notingScattered(ctx context.Context, s series.Selector, work series.Work) error {
+	return p.Stored(ctx, s, func(ctx context.Context, worker int, batch series.Batch) error {
+		return work(ctx, worker, func(visit series.Visit) error {
+			return batch(func(one *series.Series) error {
+				if slices.ContainsFunc(one.Pairs, series.Pair.IsReplica) {
+					p.Whole(one.Job)
+				}
+				return visit(one)
+			})
+		})
 	})
 }
 

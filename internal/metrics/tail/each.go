@@ -146,7 +146,9 @@ func (sc *scanner) eachOfGroup(ctx context.Context, p *Pinned, g *pinnedGroup, v
 
 func (sc *scanner) visit(p *Pinned, g *pinnedGroup, slot int, numbers []byte, visit series.Visit) error {
 	s, f := &sc.series, p.filter
-	if some, err := sc.load(slot, p.runsFrom).Fill(s, &f.Selector); !some || err != nil {
+	if f.LabelsOnly && g.last.within(slot, max(f.MinTime, p.runsFrom), f.MaxTime) {
+		s.Points, s.Columns = series.Points{}, nil
+	} else if some, err := sc.load(slot, p.runsFrom).Fill(s, &f.Selector); !some || err != nil {
 		return err
 	}
 	sc.lacking.stale = true

@@ -34,6 +34,9 @@ func (w *sweeper) evict(s *service, f *family, index int) {
 		moved[slot] = uint16(len(next.ids))
 		pairs = g.symbols.appendPairs(pairs[:0], numbers)
 		next.append(id, pairs)
+		if slot < len(g.last) {
+			next.last = append(next.last, g.last[slot])
+		}
 	}
 	for i := range g.runs {
 		next.runs = w.renumber(next.runs, &g.runs[i], &moved)
@@ -57,6 +60,9 @@ func (g *group) liveSlots() (live [groupSize]bool) {
 		for c.reset(&g.runs[i]); c.slot < groupSize; c.next() {
 			live[c.slot] = true
 		}
+	}
+	for slot, t := range g.last {
+		live[slot] = live[slot] || t != noTime
 	}
 	mark := func(slot []byte) { live[le.Uint16(slot)] = true }
 	eachSlot(g.settled, mark)

@@ -60,6 +60,7 @@ type group struct {
 	labelSet labelSet // of all its series
 	sieve    *sieve   // once it is full
 	runs     []run    // the sealed ones, then the open ones from old to new
+	last     lastTimes
 	// settled is compacted records, from so many trims, that are still too few to be worth a run.
 	settled      []byte
 	settledTrims int
@@ -125,7 +126,7 @@ func nextNumber(b []byte) (n int, rest []byte) {
 func (f *family) size() (bytes int) {
 	bytes = listedBytes + int(unsafe.Sizeof(*f)-unsafe.Sizeof(f.first)) + 4*len(f.places.table)
 	for _, g := range f.groups {
-		bytes += int(unsafe.Sizeof(*g)) + 8*cap(g.ids) + 4*cap(g.rests) + cap(g.labels) + cap(g.log) + cap(g.settled) + cap(g.runs)*int(unsafe.Sizeof(run{}))
+		bytes += int(unsafe.Sizeof(*g)) + 8*cap(g.ids) + 4*cap(g.rests) + 8*cap(g.last) + cap(g.labels) + cap(g.log) + cap(g.settled) + cap(g.runs)*int(unsafe.Sizeof(run{}))
 		if g.sieve != nil {
 			bytes += len(g.sieve)
 		}

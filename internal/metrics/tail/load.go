@@ -2,6 +2,7 @@ package tail
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"pail/internal/base/keys"
@@ -22,12 +23,14 @@ const (
 
 // Loader copies compacted points from blocks into a tail's runs. Several may work at once.
 type Loader struct {
-	// From is the time before which points are not wanted.
-	From int64
+	// From and Last are the times of the first and the last point that are wanted.
+	From, Last int64
 
 	tail   *Tail
-	last   int64 // the time of the last point that is wanted
-	latest int64 // and of the last that is not too far ahead
+	latest int64 // the time of the last point that is not too far ahead
+	slack  int64 // how far before From a part may begin and be left as it is
+	// lists means that only the last time of each series is wanted.
+	lists bool
 
 	// The batch is series of one family. Their sets and their encoded parts are in data.
 	family  series.Family
@@ -42,6 +45,7 @@ type Loader struct {
 	codec   series.Codec
 	pairs   []series.Pair
 	writer  runWriter
+	last    lastWriter
 }
 
 // loaded is a series whose set is Loader.data from start up to parts, and whose parts follow up to end.
@@ -52,9 +56,36 @@ type loaded struct {
 	span              gap
 }
 
-// NewLoader returns a Loader of the points up to a time. It ends with Finish.
-func (t *Tail) NewLoader(last int64) *Loader {
-	return &Loader{From: t.DropOld(), tail: t, last: last, latest: t.now() + aheadSpan}
+// RecentLoader returns a Loader of the points from a time on that the tail was not given. It ends with Finish.
+func (t *Tail) RecentLoader(from int64) *Loader {
+	return t.newLoader(from, t.cold.Load())
+}
+
+func (t *Tail) newLoader(from, end int64) *Loader {
+	return &Loader{From: from, Last: before(end), tail: t, latest: t.now() + aheadSpan, current: loaded{span: noGap}}
+}
+
+// Warmed notes that all points from a time on have been loaded, which DropUnasked must have returned.
+func (t *Tail) Warmed(from int64) { t.cold.Store(min(t.cold.Load(), from)) }
+
+// OlderLoader returns a Loader of what a warmed tail lacks for some askings: of any names, or of one whole stream.
+func (t *Tail) OlderLoader(askings ...*Asking) *Loader {
+	lacks := t.cold.Load()
+	for _, a := range askings {
+		lacks = max(lacks, a.kept)
+	}
+	l := t.newLoader(raise(&t.dropped, t.Horizon()), lacks)
+	l.slack = sealAfter
+	l.lists = askings[0].All && askings[0].Stream == series.Samples
+	return l
+}
+
+// before returns the time that precedes t. The two ends of time stay as they are.
+func before(t int64) int64 {
+	if t == math.MinInt64 || t == math.MaxInt64 {
+		return t
+	}
+	return t - 1
 }
 
 // Begin begins a series, and reports whether the tail wants it. It is quickest if families come whole.
@@ -83,10 +114,13 @@ func (l *Loader) beginSeries(id series.StrandID, set []byte) {
 
 // Add takes some points of the series.
 func (l *Loader) Add(p *series.Part) error {
+	if l.lists {
+		return l.noteLast(p)
+	}
 	if l.full() {
 		l.makeRoom()
 	}
-	if p.MinTime < l.From-sealAfter || p.MaxTime > min(l.last, l.latest) {
+	if p.MinTime < l.From-l.slack || p.MaxTime > min(l.Last, l.latest) {
 		return l.addCut(p)
 	}
 	span := gap{p.MinTime, p.MaxTime}
@@ -98,6 +132,24 @@ func (l *Loader) Add(p *series.Part) error {
 	}
 	l.joinShort()
 	l.addEncoded(p.Encoded, span)
+	return nil
+}
+
+// noteLast leaves in the series' span the time of its last point that is wanted.
+func (l *Loader) noteLast(p *series.Part) error {
+	last := p.MaxTime
+	if last > l.Last {
+		times, err := p.Timeline.Decode(p.Times)
+		if err != nil {
+			return err
+		}
+		wanted, _ := slices.BinarySearch(times, l.Last+1)
+		if wanted == 0 {
+			return nil
+		}
+		last = times[wanted-1]
+	}
+	l.current.span = l.current.span.join(gap{last, last})
 	return nil
 }
 
@@ -125,9 +177,13 @@ func (l *Loader) addCut(p *series.Part) error {
 	if err := p.Decode(&l.codec, &l.cut); err != nil {
 		return err
 	}
-	l.tail.gaps.add(l.family.Tenant, l.family.Job, gapOf(l.cut.Between(l.latest+1, l.last)))
-	wanted := l.cut.Between(l.From, min(l.last, l.latest))
-	if l.admits(wanted.Len(), gapOf(wanted)) {
+	l.tail.gaps.add(l.family.Tenant, l.family.Job, gapOf(l.cut.Between(l.latest+1, l.Last)))
+	wanted := l.cut.Between(l.From, min(l.Last, l.latest))
+	switch {
+	case !l.admits(wanted.Len(), gapOf(wanted)):
+	case len(wanted.Blobs) == 0 && wanted.Len() < longPart:
+		l.short.Append(wanted)
+	default:
 		l.joinShort()
 		l.addPoints(wanted)
 	}
@@ -156,7 +212,7 @@ func (l *Loader) addEncoded(e series.Encoded, span gap) {
 func (l *Loader) endSeries() {
 	l.joinShort()
 	l.current.end = len(l.data.B)
-	if l.current.end > l.current.parts {
+	if l.current.span != noGap {
 		l.batch = append(l.batch, l.current)
 	} else {
 		l.data.B = l.data.B[:l.current.start]
@@ -187,7 +243,11 @@ func (l *Loader) installBatch() {
 		for n < len(rest) && rest[n].at.group() == group {
 			n++
 		}
-		l.install(s, f, group, l.runOf(rest[:n]))
+		if l.lists {
+			l.installLast(s, f, group, rest[:n])
+		} else {
+			l.install(s, f, group, l.runOf(rest[:n]))
+		}
 		rest = rest[n:]
 	}
 	l.batch = l.batch[:0]
@@ -227,6 +287,20 @@ func (l *Loader) runOf(batch []loaded) []run {
 		}
 	}
 	return l.writer.finish(nil, 0, sealed)
+}
+
+func (l *Loader) installLast(s *service, f *family, index int, batch []loaded) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	g := f.groups[index]
+	l.last.reset(g)
+	for i := range batch {
+		l.last.note(batch[i].at.slot(), batch[i].span.last)
+	}
+	bytes := int64(8 * (cap(l.last.lastTimes) - cap(g.last)))
+	g.last = l.last.lastTimes
+	s.bytes += bytes
+	l.tail.bytes.Add(bytes)
 }
 
 // install puts a run before the others, since the newest blocks are loaded first.

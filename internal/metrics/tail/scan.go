@@ -129,19 +129,21 @@ func (t *Tail) pin(ctx context.Context, v signal.View, f *series.Filter, sheets 
 	if v.Expired != 0 {
 		p.runsFrom = v.Expired
 	}
+	holds := t.holdingOf(v.Tenant, f)
 	if err := p.findFamilies(ctx, t, v.Tenant); err != nil {
 		return nil, err
 	}
+	holds.noteFamilies(t, p.families)
 	for families := range slices.Chunk(p.families, familiesAtOnce) {
 		if err := cmp.Or(sched.Yield(ctx), p.pinFamilies(t, families, v.Visible)); err != nil {
 			return nil, err
 		}
 	}
-	p.From = t.from(v, f)
+	p.From = max(t.from(v, f), holds.from(t, f))
 	return p, nil
 }
 
-// from returns Pinned.From, once the groups are pinned.
+// from returns what gaps and the horizon make of Pinned.From, once the groups are pinned.
 func (t *Tail) from(v signal.View, f *series.Filter) int64 {
 	from := t.gaps.after(v.Tenant, f)
 	from = max(from, t.dropped.Load()) // last, since gaps before it are forgotten

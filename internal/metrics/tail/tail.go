@@ -9,7 +9,8 @@
 //
 // The runs are a cache of the blocks, in the same encoding. They hold every point that was
 // added or loaded from a known time onwards, but for gaps where points were too far ahead or
-// too many to be worth keeping.
+// too many to be worth keeping. That time is over an hour ago for the names that scans have
+// asked for, and a few minutes ago for the others: see asked.go.
 //
 // A group that is often asked for also has a sheet, which is a decoded copy of its last minutes.
 package tail
@@ -34,7 +35,13 @@ type Tail struct {
 	bytes atomic.Int64
 
 	// dropped is the time before which the runs may lack points. It only rises, before any are dropped.
-	dropped  atomic.Int64
+	dropped atomic.Int64
+	// recent is the same for the samples that nobody has asked for.
+	recent atomic.Int64
+	// cold is the time from which it has been given every point. It falls once, after the recent ones are loaded.
+	cold     atomic.Int64
+	spans    Spans
+	askings  askings
 	gaps     gaps
 	arrivals arrivals
 	sheets   *Sheets
@@ -69,10 +76,14 @@ type service struct {
 }
 
 // New returns an empty tail for the keys in r. now is in Unix milliseconds, and decides only what is cached.
-func New(r keys.Range, now func() int64, sheets *Sheets) *Tail {
-	t := &Tail{keys: r, now: now, tenants: map[string]map[string]*service{}, named: names{}}
+// The blocks that were there before it have no point from the time cold on.
+func New(r keys.Range, now func() int64, cold int64, spans Spans, sheets *Sheets) *Tail {
+	t := &Tail{keys: r, now: now, spans: spans, tenants: map[string]map[string]*service{}, named: names{}}
 	t.sheets, t.number = sheets, sheets.tails.Add(1)
 	t.dropped.Store(math.MinInt64)
+	t.recent.Store(math.MinInt64)
+	t.cold.Store(cold)
+	t.askings.bySubject = map[Subject]*Asking{}
 	t.arrivals.watched = map[metricHash]*watch{}
 	return t
 }

@@ -70,6 +70,8 @@ func (w *sweeper) take(r record) {
 	switch at := r.time(); {
 	case at < w.horizon:
 		w.taken.lost = true
+	case at < w.from:
+		eachSlot(r, func(slot []byte) { w.last.note(int(le.Uint16(slot)), at) })
 	case at > w.latest:
 		w.left = w.left.join(gap{at, at})
 	default:

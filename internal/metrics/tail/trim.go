@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"pail/internal/sched"
@@ -33,17 +34,20 @@ func (t *Tail) Trim(ctx context.Context, fate func(signal.Ref) signal.Fate) {
 // Horizon returns the time before which points are not worth caching.
 func (t *Tail) Horizon() int64 { return max(t.now()-cacheSpan, t.dropped.Load()) }
 
-// DropOld stops the tail from answering for the time before its horizon, whatever the clock does next.
-func (t *Tail) DropOld() int64 { return t.dropBefore(t.Horizon()) }
+// DropUnasked returns the time from which the samples are kept that nobody has asked for.
+// The tail no longer answers for earlier ones, whatever the clock does next.
+func (t *Tail) DropUnasked() int64 {
+	return raise(&t.recent, max(t.now()-t.spans.Recent, raise(&t.dropped, t.Horizon())))
+}
 
-// dropBefore raises dropped to at least horizon, and returns it.
-func (t *Tail) dropBefore(horizon int64) int64 {
+// raise returns the greater of two times, and keeps it.
+func raise(kept *atomic.Int64, to int64) int64 {
 	for {
-		dropped := t.dropped.Load()
-		if dropped >= horizon {
-			return dropped
+		was := kept.Load()
+		if was >= to {
+			return was
 		}
-		t.dropped.CompareAndSwap(dropped, horizon)
+		kept.CompareAndSwap(was, to)
 	}
 }
 
@@ -76,6 +80,9 @@ func (t *Tail) Shed(ctx context.Context) {
 type sweeper struct {
 	fate         func(signal.Ref) signal.Fate
 	now, horizon int64
+	// from is the time of the first point that the current group keeps: the horizon, or else recent.
+	from, recent int64
+	keepsHour    func(*family) bool
 	// slack is how far before the horizon a run may begin and be left as it is.
 	slack int64
 	// latest is the time of the last point that a run may hold.
@@ -85,20 +92,23 @@ type sweeper struct {
 	reader pointReader
 	writer runWriter
 	taken  taken
+	last   lastWriter
 	left   gap // what has been left out of the runs of the current group
 }
 
 // sweep passes over every group. It gives way between them, and holds no lock meanwhile.
 func (t *Tail) sweep(ctx context.Context, fate func(signal.Ref) signal.Fate, horizon, slack, ahead int64) {
 	ctx = context.WithoutCancel(ctx)
-	horizon = t.dropBefore(horizon)
+	horizon = raise(&t.dropped, horizon)
 	t.gaps.expire(horizon)
 	w := sweeper{fate: fate, now: t.now(), horizon: horizon, slack: slack, gaps: &t.gaps}
 	w.latest = w.now + ahead
+	w.recent, w.keepsHour = t.DropUnasked(), t.keepsHour
 	for _, s := range t.allServices() {
 		w.sweepService(ctx, s)
 		t.settle(s)
 	}
+	t.endAskings()
 	t.awaitAsking()
 }
 
@@ -183,8 +193,13 @@ func (w *sweeper) sweepGroup(s *service, f *family, index int) {
 	before := *g
 	s.mu.Unlock()
 
+	w.from = w.recent
+	if w.keepsHour(f) {
+		w.from = w.horizon
+	}
 	w.left = noGap
 	w.taken.reset()
+	w.last.reset(&before)
 	for r, rest := record(nil), before.settled; len(rest) > 0; {
 		r, rest = nextRecord(rest)
 		w.take(r)
@@ -203,33 +218,42 @@ func (w *sweeper) sweepGroup(s *service, f *family, index int) {
 	settled, trims := w.settleFew(&before)
 	runs, expired := w.expire(before.runs)
 	runs = w.grow(runs, len(before.ids))
+	expired = w.last.expire(w.horizon) || expired
 	w.gaps.add(s.tenant, s.job, w.left)
+	if w.left != noGap && len(log) < len(before.log) {
+		log = slices.Clone(log) // without the room that so many points took
+	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	g.runs, g.settled, g.settledTrims = runs, settled, trims
+	g.last = w.last.lastTimes
 	g.replaceLog(&before, fullLogs, log)
 	if w.taken.lost || expired || w.left != noGap || g.symbols != s.symbols {
 		w.evict(s, f, index)
 	}
 }
 
-// expire drops the runs before the horizon, and cuts those that reach far before it or too far ahead.
-func (w *sweeper) expire(runs []run) (left []run, changed bool) {
-	old := func(r run) bool {
-		return r.maxTime < w.horizon || r.minTime < w.horizon-2*w.slack || r.maxTime > w.latest
-	}
+// expire drops the runs before w.from, and cuts those that reach far before it or too far ahead.
+// It reports whether that may have left series with nothing.
+func (w *sweeper) expire(runs []run) (left []run, lost bool) {
+	slack := min(w.slack, w.now-w.from)
+	old := func(r run) bool { return r.maxTime < w.from || r.minTime < w.from-2*slack || r.maxTime > w.latest }
 	if !slices.ContainsFunc(runs, old) {
 		return runs, false
 	}
 	for i, r := range runs {
-		if !old(r) {
+		switch {
+		case !old(r):
 			left = append(left, r)
-		} else if r.maxTime >= w.horizon {
+			continue
+		case r.maxTime < w.horizon:
+		case r.maxTime >= w.from || !w.last.noteRun(&runs[i]):
 			left = w.merge(left, runs[i:i+1], nil, groupSize, r.born, r.level)
 		}
+		lost = lost || r.minTime < w.horizon || r.maxTime > w.latest
 	}
-	return left, true
+	return left, lost
 }
 
 // grow adds the taken records as a run, merged with the newest runs if it is time.
@@ -258,7 +282,7 @@ func (w *sweeper) grow(runs []run, slots int) []run {
 	return w.merge(append(make([]run, 0, from+1), runs[:from]...), runs[from:], w.taken.records, slots, born, level)
 }
 
-// merge appends to dst one run with the points of runs and records from the horizon on,
+// merge appends to dst one run with the points of runs and records from w.from on,
 // but for those that are too many or too far ahead.
 func (w *sweeper) merge(dst, runs []run, records []record, slots int, born int64, level int) []run {
 	w.reader.reset(runs, records, math.MinInt64, math.MaxInt64)
@@ -270,7 +294,10 @@ func (w *sweeper) merge(dst, runs []run, records []record, slots int, born int64
 			continue
 		}
 		w.left = w.left.join(gapOf(all.Between(w.latest+1, math.MaxInt64)))
-		points := all.Between(w.horizon, w.latest)
+		points := all.Between(w.from, w.latest)
+		if points.Len() < all.Len() {
+			w.last.note(slot, gapOf(all.Between(w.horizon, w.from-1)).last)
+		}
 		if points.Len() > maxRunPoints || len(w.writer.data) > maxRunBytes {
 			w.left = w.left.join(gapOf(points))
 		} else {

@@ -140,19 +140,25 @@ func (s *Store) Merge(ctx context.Context, horizon func(tenant string) int64) er
 	return nil
 }
 
-// Restart rebuilds the tails, divided at new cuts, as new owners would.
+// Restart rebuilds the tails, divided at new cuts, as new owners would. Warm ones cache all that the old ones were asked for.
 func (s *Store) Restart(ctx context.Context, cuts keys.Cuts, warm bool) error {
+	askings := s.Askings()
+	if err := s.replaceTails(cuts); err != nil || !warm {
+		return err
+	}
+	if err := s.Warm(ctx); err != nil {
+		return err
+	}
+	s.Learn(askings)
+	return s.Extend(ctx)
+}
+
+func (s *Store) replaceTails(cuts keys.Cuts) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.cuts, s.tails = cuts, nil
 	for piece := range len(cuts) + 1 {
-		tail := s.sig.NewTail(cuts.Range(piece), s.blocks)
-		if w, ok := tail.(signal.Warmer); ok && warm {
-			if err := w.Warm(ctx, s.blocks); err != nil {
-				return err
-			}
-		}
-		s.tails = append(s.tails, tail)
+		s.tails = append(s.tails, s.sig.NewTail(cuts.Range(piece), s.blocks))
 	}
 	for ref := s.flushed; ref < len(s.commits); ref++ {
 		if err := s.index(signal.Ref(ref)); err != nil {
