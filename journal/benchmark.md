@@ -109,6 +109,7 @@ One scrapes at different moments and misses nothing, so the answer is its first 
 A series is unbounded only within seven scrapes of a write that is overdue or was given up. The audit names the replica label, and stays exact even then.
 
 The first run on real nodes had two false alarms. Where the second server had one sample of a new series and the first server one, 15 s later, Pail could not know the interval and showed only one. That is the stated limit of a failover, and such a lone sample is now only possible.
+A later run had two more. The first server had only its first and third scrape, and the second its first and second. By the documented rule the second then scrapes twice as often and is used, so a read with the token of that third scrape lacked it for a second. The check now allows that too, while the first server has no two scrapes in a row.
 With twelve times the usual queries on a store of 22 minutes, all of 16,974 answers were then right.
 
 It has no OTLP deltas, native histograms, `histogram_quantile` or binary operators. Its check does not look at warnings.

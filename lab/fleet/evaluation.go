@@ -74,7 +74,7 @@ func (e *evaluation) addInstance() {
 		add := func(marker bool) {
 			s := scrape{f.dueMs(in.host, second), first, marker}
 			if joined {
-				s.presence = in.pairScrape(first, second, marker, e.history)
+				s.presence = in.pairScrape(fam, first, second, marker, e.history)
 			}
 			e.addScrape(s, fam, second)
 		}

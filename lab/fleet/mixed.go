@@ -103,7 +103,7 @@ func (h *host) firstIsDown(second int) bool {
 }
 
 // pairScrape returns the presence of a scrape in a pair's series. A marker ends that at once only if both servers have sent it.
-func (in *instance) pairScrape(first Presence, second int, marker bool, h History) Presence {
+func (in *instance) pairScrape(f *family, first Presence, second int, marker bool, h History) Presence {
 	other := h.of(Metrics, in, in.host.copySent(second))
 	switch {
 	case marker && first != other:
@@ -112,6 +112,8 @@ func (in *instance) pairScrape(first Presence, second int, marker bool, h Histor
 		return first
 	case in.isLoneCopy(second, h):
 		other = min(other, Possible)
+	case other != Certain && in.mayLookSlower(f, second, h):
+		first = min(first, Possible)
 	}
 	return max(first, other)
 }
@@ -121,6 +123,30 @@ func (in *instance) pairScrape(first Presence, second int, marker bool, h Histor
 func (in *instance) isLoneCopy(second int, h History) bool {
 	begins := in.isNewPod(second) || in.host.copySent(second-scrapeSeconds) < 0
 	return begins && h.of(Metrics, in, in.host.copySent(second+scrapeSeconds)) != Certain
+}
+
+// mayLookSlower reports whether the first server may lack the scrape before some second's, and have earlier ones, but no two in a row.
+// It then seems to scrape half as often as the second, which Pail uses in its place.
+func (in *instance) mayLookSlower(f *family, second int, h History) bool {
+	pod, _ := in.pod(second)
+	presence := func(ago int) Presence {
+		then := second - ago*scrapeSeconds
+		if generation, _ := in.pod(then); generation != pod {
+			return Absent
+		}
+		return h.of(Metrics, in, in.scrapeSent(f, then))
+	}
+	if presence(1) == Certain {
+		return false
+	}
+	hasEarlier := false
+	for ago := 2; ago < failoverReach/scrapeSeconds; ago++ {
+		if presence(ago) == Certain && presence(ago+1) == Certain {
+			return false
+		}
+		hasEarlier = hasEarlier || presence(ago) != Absent
+	}
+	return hasEarlier
 }
 
 // standsIn reports whether the second server's copy of a series' first scrape may be shown while the first server's is on its way.
