@@ -31,11 +31,14 @@ const (
 	ticksPerSecond = 25 // each is a commit
 	scrapeTicks    = 15 * ticksPerSecond
 	tickMillis     = second / ticksPerSecond
+	agingTicks     = 12 * 60 * ticksPerSecond
+	timedTicks     = 60 * ticksPerSecond // as many before them have askings too
 )
 
-// hotForm says what the senders of a hot shard are like. In all forms, 1% of scrapes come 75 s late, and 1% come twice.
+// hotForm says what the senders of a hot shard are like. 1% of scrapes come twice, and 1% come 75 s late.
 type hotForm struct {
 	otlp, pair bool
+	punctual   bool // no scrape is late
 	// An instance is replaced after so many scrapes. With markers its series are ended, and its counters are also reset once in that time.
 	life    int
 	markers bool
@@ -110,6 +113,9 @@ func (h *hotShard) write(tick int) {
 			sent := tick
 			switch h.random.IntN(100) {
 			case 0:
+				if h.punctual {
+					break
+				}
 				sent += 75 * ticksPerSecond
 			case 1:
 				h.due[tick+2*ticksPerSecond] = append(h.due[tick+2*ticksPerSecond], s)
@@ -140,7 +146,18 @@ func (h *hotShard) write(tick int) {
 	}
 }
 
+func (h *hotShard) selected() (series int) {
+	for _, count := range h.done {
+		series += count
+	}
+	return series - h.done["write"]
+}
+
 func (h *hotShard) timed(class string, count int, do func()) {
+	if h.now < epoch+agingTicks*tickMillis {
+		do()
+		return
+	}
 	pprof.Do(h.Context(), pprof.Labels("class", class), func(context.Context) {
 		start := cpuTime()
 		do()
@@ -200,9 +217,12 @@ func (h *hotShard) ask(class string) {
 // is written. A unique rule has a window, a grouping and a matcher of its own. Steps is the end of a graph, and half is a scan after a split.
 // Run it with -cpu 1 -benchtime 1x. A profile has the class as a label.
 func BenchmarkHotShard(b *testing.B) {
-	const aging, timing = 12 * 60 * ticksPerSecond, 60 * ticksPerSecond
 	forms := map[string]hotForm{
-		"scraped": {life: 1440}, "otlp": {life: 1440, otlp: true}, "pair": {life: 1440, pair: true}, "restless": {life: 240, markers: true},
+		"scraped":   {life: 1440},
+		"otlp":      {life: 1440, otlp: true},
+		"pair":      {life: 1440, pair: true, punctual: true},
+		"failovers": {life: 1440, pair: true},
+		"restless":  {life: 240, markers: true},
 	}
 	for name, form := range forms {
 		for path, budget := range map[string]int64{"plain": 0, "sheets": 1 << 30} {
@@ -211,21 +231,23 @@ func BenchmarkHotShard(b *testing.B) {
 				sig := newMetrics(hasher, func() int64 { return h.now })
 				sig.sheets.Resize(budget)
 				h.tail = sig.NewTail(keys.All, nil)
-				for tick := range aging + timing {
+				var before map[string]float64
+				for tick := range agingTicks + timedTicks {
 					h.now = epoch + int64(tick)*tickMillis
 					h.write(tick)
-					if tick == aging {
+					if tick == agingTicks {
 						runtime.GC()
-						clear(h.spent)
-						clear(h.done)
+						before = seriesRead(b, sig)
 					}
-					if tick >= aging-timing && (budget > 0 || tick%5 == 0) {
+					if tick >= agingTicks-timedTicks && (budget > 0 && (!form.pair || tick%2 == 0) || tick%10 == 0) {
 						h.ask(anyOf(h.random, "rule", "rule", "rule", "token", "unique", "steps", "half"))
 					}
 				}
 				for class, spent := range h.spent {
 					b.ReportMetric(float64(spent)/float64(h.done[class]), class+"-ns")
 				}
+				after := seriesRead(b, sig)
+				b.ReportMetric(100*(after["sheet_singly"]+after["plain"]-before["sheet_singly"]-before["plain"])/float64(h.selected()), "%odd")
 				rows := 0
 				for family := range hotFamilies {
 					rows += *hotInstances * hotWidth(family)

@@ -20,7 +20,7 @@ import (
 )
 
 // seriesRead returns the counter of each path.
-func seriesRead(t *testing.T, sig signal.Signal) map[string]float64 {
+func seriesRead(t testing.TB, sig signal.Signal) map[string]float64 {
 	registry := prometheus.NewRegistry()
 	SheetsOf(sig).Register(registry)
 	families, err := registry.Gather()

@@ -122,33 +122,12 @@ func cellsOf(groups *table[span[Cell]], key []byte, first, end int, memory *acco
 
 func (a *aggregation) fromLines(ctx context.Context, memory *account) (table[span[Cell]], error) {
 	tables := newShares[table[span[Cell]]](a.Plan, memory)
-	byClass := newEach[subtotals](a.Plan)
-	flush := func(w *worker) error {
-		return byClass.of(w).flush(a.steps.Steps, func(key []byte, first int, added []Cell) error {
-			own := tables.lock(w, key)
-			defer own.Unlock()
-			cells, err := cellsOf(&own.value, key, first, first+len(added), memory)
-			for i := range cells {
-				cells[i].Join(a.op, added[i])
-			}
-			return err
-		})
+	if a.input.selector != nil && a.input.rows != nil {
+		a.input.rows.take = func(w *worker, v *rowValues) error { return a.addRows(w, v, tables, memory) }
 	}
 	err := a.input.run(ctx, func(w *worker, l *line) error {
 		if a.op == parser.AVG && slices.ContainsFunc(l.values, mayOverflow) {
 			return ErrIrregular // the engine can average what it cannot add up
-		}
-		if w.class != 0 && a.steps.Steps <= maxRowSteps {
-			own := byClass.of(w)
-			if own.batch != w.batch {
-				if err := flush(w); err != nil {
-					return err
-				}
-				own.batch = w.batch
-			}
-			cells, err := own.cellsOf(a, w, l, memory)
-			addAll(a.op, cells[l.first:], l.values)
-			return err
 		}
 		key := w.keyOf(a.grouping, l.pairs)
 		own := tables.lock(w, key)
@@ -157,11 +136,6 @@ func (a *aggregation) fromLines(ctx context.Context, memory *account) (table[spa
 		addAll(a.op, cells, l.values)
 		return err
 	})
-	for number, own := range byClass {
-		if own != nil && err == nil {
-			err = flush(a.worker(ctx, number))
-		}
-	}
 	var all table[span[Cell]]
 	w := a.worker(ctx, 0)
 	for groups := range tables.all {

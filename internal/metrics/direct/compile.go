@@ -20,6 +20,8 @@ type term struct {
 	// selector is set as long as each line comes from one of its series.
 	selector *series.Selector
 	sameness *sameness
+	// rows is set as long as the lines are those of a selector, or of a function of its ranges.
+	rows *rowTarget
 	// All lines have this name, unless they are mixed. Those might become equal if the name were dropped.
 	name  string
 	mixed bool
@@ -100,7 +102,7 @@ func (t term) through(dropsName bool, change sink) term {
 		return term{}
 	}
 	input := t.run
-	t.aggregation = nil
+	t.aggregation, t.rows = nil, nil
 	t.run = func(ctx context.Context, out sink) error {
 		return input(ctx, func(w *worker, l *line) error {
 			if err := change(w, l); err != nil {

@@ -91,7 +91,7 @@ func (p *Plan) overTime(n *parser.Call, place int, g Grid) term {
 			}
 			return w.pass(&s.line, out)
 		}, func(w *worker, family []series.Pair, rows *series.Rows) error {
-			return sweepOf(w).passRows(w, family, rows, out)
+			return sweepOf(w).passRows(w, family, rows, t.rows, out)
 		})
 	}
 	return t
@@ -123,6 +123,7 @@ func (p *Plan) subquery(n *parser.SubqueryExpr, outer Grid) (term, scanOf) {
 	if t.run == nil {
 		return term{}, nil
 	}
+	t.rows = nil
 	return t, func(ctx context.Context, out samples, _ rowSink) error {
 		memory := p.account()
 		defer memory.release()

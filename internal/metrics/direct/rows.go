@@ -6,12 +6,14 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"pail/internal/metrics/series"
 )
 
 // Under an aggregation, a scan may give hundreds of series at once, as series.Rows. A function's formula then takes
-// one step of all of them, where it otherwise takes all steps of one. Each row still becomes a line for the operators
-// above. The aggregation adds up the lines of each class first, and so looks for their group only once.
+// one step of all of them, where it otherwise takes all steps of one. If the aggregation is next, it takes those values as
+// they are. Any operator between the two gets a line for each row.
 
 // maxRowSteps is the most steps for which rows are taken. With more, finding the windows in one series is quicker.
 const maxRowSteps = 64
@@ -43,103 +45,127 @@ type rowWindows struct {
 	marked bool
 	// compute is like a formula, for one window in each row.
 	compute func(c *series.Columns, w *windows, results []float64) error
-	// finish, unless it is nil, may change a line before it is passed on.
+	// finish may change the labels of a line that has a value.
 	finish func(*line)
+	to     *rowTarget
 }
 
-// rowScratch is the memory for making lines of some rows.
+// rowTarget is shared by a selector's term and an aggregation just above it, which then takes the values of rows without any lines.
+type rowTarget struct {
+	take func(*worker, *rowValues) error // or nil
+}
+
+// rowValues is those of some rows at all steps.
+type rowValues struct {
+	*series.Rows
+	results []float64 // by step, and then by row
+	family  []series.Pair
+	finish  func(*line)
+	line    line
+	pairs   []series.Pair
+	cells   []Cell
+	places  []int32 // of classes among the cells, from 1
+	classes []int32 // that have a place
+}
+
+// rowScratch is the memory for computing rowValues.
 type rowScratch struct {
 	windows
+	rowValues
 	columns series.Columns
 	// A row has the samples from its begin up to its end in the current window.
 	begins, ends []int32
-	results      []float64 // by step, and then by row
-	pairs        []series.Pair
-	classPairs   [][]series.Pair
-	values       []float64
-	line         line
+	touched      int32 // keeps the compiler from leaving touch out
 }
 
 var idleRowScratch = sync.Pool{New: func() any { return new(rowScratch) }}
 
-// pass makes a line of each row.
+// pass computes the values of some rows, and hands them on.
 func (r *rowWindows) pass(w *worker, family []series.Pair, rows *series.Rows, memory *account, out sink) error {
 	s := idleRowScratch.Get().(*rowScratch)
 	defer s.release()
 	count, steps := len(rows.List), r.stops.Steps
-	held := 8*len(rows.Times) + count*(2*windowBytes+valueBytes*steps)
+	held := 8*len(rows.Times) + count*(2*windowBytes+valueBytes*steps) + min(count, rows.Classes.Len())*steps*cellBytes
 	defer memory.held.Add(int64(-held)) // what is paid for stays, for the next rows
 	if err := memory.add(held); err != nil {
 		return err
 	}
-	s.begin(rows, r)
+	s.Rows, s.family, s.finish = rows, family, r.finish
+	s.begin(r)
 	for step := range steps {
-		s.advance(rows, r.stops.at(step), r.marked)
-		if err := cmp.Or(r.compute(&s.columns, &s.windows, s.results[step*count:][:count]), w.did(count*s.longest)); err != nil {
+		s.advance(r.stops.at(step), r.marked)
+		if err := cmp.Or(r.compute(&s.columns, &s.windows, s.results[step*count:][:count]), w.did(count*(1+s.longest))); err != nil {
 			return err
 		}
 	}
-	w.batch++
-	defer func() { w.class = 0 }()
-	l := &s.line
-	for i, row := range rows.List {
-		valued := false
-		for step := range s.values {
-			s.values[step] = s.results[step*count+i]
-			valued = valued || present(s.values[step])
+	if r.to.take != nil {
+		return r.to.take(w, &s.rowValues)
+	}
+	return s.passLines(w, out)
+}
+
+// passLines makes a line of each row that has a value.
+func (v *rowValues) passLines(w *worker, out sink) error {
+	values := make([]float64, len(v.results)/len(v.List))
+	for i, row := range v.List {
+		for step := range values {
+			values[step] = v.results[step*len(v.List)+i]
 		}
-		if s.classPairs[row.Class] == nil && !s.findPairs(family, rows, row.Class) {
-			return ErrIrregular
-		}
-		if !valued {
-			continue
-		}
-		l.pairs, l.first, l.values = s.classPairs[row.Class], 0, s.values
-		if r.finish != nil {
-			r.finish(l)
-		}
-		w.class = 1 + int(row.Class)
-		if err := w.pass(l, out); err != nil {
-			return err
+		if slices.ContainsFunc(values, present) {
+			l, err := v.lineOf(row.Class, values)
+			if err == nil {
+				err = w.pass(l, out)
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
+// lineOf returns a line with the labels of a class, until the next call.
+func (v *rowValues) lineOf(class int32, values []float64) (*line, error) {
+	v.pairs = v.Classes.AppendPairs(append(v.pairs[:0], v.family...), class)
+	if slices.ContainsFunc(v.pairs[len(v.family):], isKind) {
+		return nil, ErrIrregular
+	}
+	v.line = line{v.pairs, span[float64]{0, values}}
+	v.finish(&v.line)
+	return &v.line, nil
+}
+
 func sized[T any](list []T, length int) []T { return slices.Grow(list[:0], length)[:length] }
 
-func (s *rowScratch) begin(rows *series.Rows, r *rowWindows) {
-	count := len(rows.List)
+func (s *rowScratch) begin(r *rowWindows) {
+	rows, count := s.Rows, len(s.List)
 	s.columns.Lend(rows)
 	s.width, s.times = r.width, sized(s.times, max(len(rows.Times), 2))
 	s.firsts, s.lasts = sized(s.firsts, count), sized(s.lasts, count)
-	s.begins, s.ends = s.begins[:0], s.ends[:0]
-	s.results, s.values = sized(s.results, count*r.stops.Steps), sized(s.values, r.stops.Steps)
-	s.pairs, s.classPairs = s.pairs[:0], sized(s.classPairs, rows.Classes.Len())
+	s.begins, s.ends, s.results = sized(s.begins, count), sized(s.ends, count), sized(s.results, count*r.stops.Steps)
+	s.touched += touch(rows)
 	// Neighbours were mostly scraped together, so each row's window is looked for where the one before had it.
 	stop := r.stops.Start - rows.Base
 	var skipped, left int32
-	for _, row := range rows.List {
+	for i, row := range rows.List {
 		times := rows.Times[row.First:row.End]
-		skipped = countFrom(times, min(skipped, row.End-row.First), stop-r.width)
-		left = int32(len(times)) - countFrom(times, max(int32(len(times))-left, 0), stop)
-		s.begins, s.ends = append(s.begins, row.First+skipped), append(s.ends, row.End-left)
+		skipped = series.CountUpTo(times, min(skipped, row.End-row.First), stop-r.width)
+		left = int32(len(times)) - series.CountUpTo(times, max(int32(len(times))-left, 0), stop)
+		s.begins[i], s.ends[i] = row.First+skipped, row.End-left
 	}
 }
 
-// countFrom counts the times up to one, from a guess.
-func countFrom(times []int32, count int32, at int64) int32 {
-	for count > 0 && int64(times[count-1]) > at {
-		count--
+// touch reads both ends of each row's times. With no branch on them, the processor waits for many at once.
+func touch(rows *series.Rows) (sum int32) {
+	for _, row := range rows.List {
+		sum += rows.Times[row.First] + rows.Times[row.End-1]
 	}
-	for int(count) < len(times) && int64(times[count]) <= at {
-		count++
-	}
-	return count
+	return sum
 }
 
 // advance moves each row's window on to some stop. Of the times, it sets those that formulas read.
-func (s *rowScratch) advance(rows *series.Rows, stop int64, marked bool) {
+func (s *rowScratch) advance(stop int64, marked bool) {
+	rows := s.Rows
 	s.stops, s.factors = Grid{Start: stop}, s.factors[:0]
 	times, base, wide := rows.Times, rows.Base, s.times
 	stop -= base
@@ -153,7 +179,7 @@ func (s *rowScratch) advance(rows *series.Rows, stop int64, marked bool) {
 			end++
 		}
 		s.begins[i], s.ends[i] = first, end
-		if end == row.End && !marked && !present(rows.Values[end-1]) {
+		if row.Ended && end == row.End && !marked {
 			end--
 		}
 		if end <= first {
@@ -168,38 +194,30 @@ func (s *rowScratch) advance(rows *series.Rows, stop int64, marked bool) {
 	s.longest = int(longest)
 }
 
-// findPairs reports false for a class that has a label which functions drop.
-func (s *rowScratch) findPairs(family []series.Pair, rows *series.Rows, class int32) bool {
-	first := len(s.pairs)
-	s.pairs = rows.Classes.AppendPairs(append(s.pairs, family...), class)
-	s.classPairs[class] = slices.Clip(s.pairs[first:])
-	return !slices.ContainsFunc(s.pairs[first+len(family):], isKind)
-}
-
 func (s *rowScratch) release() {
 	const mostPoints = 1 << 16
 	if cap(s.times)+cap(s.results) <= mostPoints {
-		clear(s.pairs)
-		clear(s.classPairs)
-		s.columns, s.line = series.Columns{}, line{}
+		clear(s.pairs[:cap(s.pairs)])
+		s.Rows, s.family, s.finish, s.columns, s.line = nil, nil, nil, series.Columns{}, line{}
 		idleRowScratch.Put(s)
 	}
 }
 
 // latestOfRows is that of a selector without a range.
-func latestOfRows(stops Grid, lookback int64, memory *account, out sink) rowSink {
-	r := rowWindows{stops: stops, width: lookback, marked: true, compute: func(c *series.Columns, w *windows, results []float64) error {
+func latestOfRows(stops Grid, lookback int64, to *rowTarget, memory *account, out sink) rowSink {
+	r := rowWindows{stops: stops, width: lookback, marked: true, finish: func(*line) {}, to: to}
+	r.compute = func(c *series.Columns, w *windows, results []float64) error {
 		lasts(c, w, 0, results)
 		return nil
-	}}
+	}
 	return func(w *worker, family []series.Pair, rows *series.Rows) error {
 		return r.pass(w, family, rows, memory, out)
 	}
 }
 
 // passRows is compute for rows, and passes their lines on.
-func (s *sweep) passRows(w *worker, family []series.Pair, rows *series.Rows, out sink) error {
-	r := rowWindows{stops: s.stops, width: s.width.Milliseconds(), finish: s.finish}
+func (s *sweep) passRows(w *worker, family []series.Pair, rows *series.Rows, to *rowTarget, out sink) error {
+	r := rowWindows{stops: s.stops, width: s.width.Milliseconds(), finish: s.finish, to: to}
 	r.compute = func(c *series.Columns, each *windows, results []float64) (err error) {
 		if s.formula != nil {
 			s.formula(c, each, 0, results)
@@ -220,51 +238,74 @@ func (s *sweep) passRows(w *worker, family []series.Pair, rows *series.Rows, out
 	return r.pass(w, family, rows, s.memory, out)
 }
 
-// subtotals is the cells of each class of the rows that one worker is at.
-type subtotals struct {
-	batch  int
-	places []int32 // by class, from 1
-	keys   []byte
-	ends   []int // of keys
-	cells  []Cell
-}
-
-// cellsOf returns the cells of a line's class, at all steps.
-func (s *subtotals) cellsOf(a *aggregation, w *worker, l *line, memory *account) (cells []Cell, err error) {
+// addRows adds up the rows of each class first, and so looks for their group only once.
+func (a *aggregation) addRows(w *worker, v *rowValues, tables shares[table[span[Cell]]], memory *account) error {
+	if a.op == parser.AVG && slices.ContainsFunc(v.results, mayOverflow) {
+		return ErrIrregular
+	}
 	steps := a.steps.Steps
-	if more := w.class - len(s.places); more > 0 {
-		s.places = append(s.places, make([]int32, more)...)
+	v.addUp(a.op, steps)
+	for place, class := range v.classes {
+		added := valued(v.cells[place*steps:][:steps])
+		if len(added.values) == 0 {
+			continue
+		}
+		l, err := v.lineOf(class, anyValue)
+		if err != nil {
+			return err
+		}
+		key := w.keyOf(a.grouping, l.pairs)
+		own := tables.lock(w, key)
+		cells, err := cellsOf(&own.value, key, added.first, added.end(), memory)
+		for i := range cells {
+			cells[i].Join(a.op, added.values[i])
+		}
+		own.Unlock()
+		if err != nil {
+			return err
+		}
 	}
-	place := &s.places[w.class-1]
-	if *place == 0 {
-		before := cap(s.keys) + cellBytes*cap(s.cells)
-		s.keys = append(s.keys, w.keyOf(a.grouping, l.pairs)...)
-		s.ends = append(s.ends, len(s.keys))
-		s.cells = append(s.cells, make([]Cell, steps)...)
-		*place = int32(len(s.ends))
-		err = memory.add(cap(s.keys) + cellBytes*cap(s.cells) - before)
-	}
-	return s.cells[int(*place-1)*steps:][:steps], err
+	return w.did(len(v.results) + entryBytes*len(v.classes))
 }
 
-// flush gives each class to join, and begins again.
-func (s *subtotals) flush(steps int, join func(key []byte, first int, cells []Cell) error) error {
-	start := 0
-	for i, end := range s.ends {
-		cells, first := s.cells[i*steps:][:steps], 0
-		for len(cells) > 0 && cells[len(cells)-1].Count == 0 {
-			cells = cells[:len(cells)-1]
+// anyValue stands for those of a line of which only the labels matter.
+var anyValue = []float64{0}
+
+// addUp gives each class that has a row its cells.
+func (v *rowValues) addUp(op parser.ItemType, steps int) {
+	v.places, v.classes = sized(v.places, v.Classes.Len()), v.classes[:0]
+	clear(v.places)
+	for _, row := range v.List {
+		if v.places[row.Class] == 0 {
+			v.classes = append(v.classes, row.Class)
+			v.places[row.Class] = int32(len(v.classes))
 		}
-		for first < len(cells) && cells[first].Count == 0 {
-			first++
-		}
-		if first < len(cells) {
-			if err := join(s.keys[start:end], first, cells[first:]); err != nil {
-				return err
+	}
+	v.cells = sized(v.cells, len(v.classes)*steps)
+	clear(v.cells)
+	sums := op == parser.SUM || op == parser.AVG
+	for step := range steps {
+		for i, f := range v.results[step*len(v.List):][:len(v.List)] {
+			switch c := &v.cells[int(v.places[v.List[i].Class]-1)*steps+step]; {
+			case !present(f):
+			case sums: // as Add would, but without a call
+				c.addToSum(f)
+				c.Count++
+			default:
+				c.Add(op, f)
 			}
 		}
-		start = end
 	}
-	*s = subtotals{places: s.places[:0], keys: s.keys[:0], ends: s.ends[:0], cells: s.cells[:0]}
-	return nil
+}
+
+// valued leaves out the empty cells at both ends.
+func valued(cells []Cell) (s span[Cell]) {
+	for len(cells) > 0 && cells[len(cells)-1].Count == 0 {
+		cells = cells[:len(cells)-1]
+	}
+	for s.first < len(cells) && cells[s.first].Count == 0 {
+		s.first++
+	}
+	s.values = cells[s.first:]
+	return s
 }

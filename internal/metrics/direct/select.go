@@ -33,7 +33,7 @@ func (p *Plan) selector(n *parser.VectorSelector, g Grid, width int64, counter, 
 	} else if sparse {
 		s.Stride = width
 	}
-	t := term{selector: &s, sameness: new(sameness), mixed: true}
+	t := term{selector: &s, sameness: new(sameness), rows: new(rowTarget), mixed: true}
 	if names := s.Only(model.MetricNameLabel); len(names) == 1 {
 		t.name, t.mixed, t.sameness.name = names[0], false, names[0]
 	}
@@ -149,7 +149,7 @@ func (p *Plan) latest(n *parser.VectorSelector, g Grid) term {
 			}
 			lasts(c, l.windows, 0, l.values) // a staleness marker is absent
 			return w.pass(&l.line, out)
-		}, latestOfRows(g, p.lookback, memory, out))
+		}, latestOfRows(g, p.lookback, t.rows, memory, out))
 	}
 	return t
 }

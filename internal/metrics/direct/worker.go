@@ -18,8 +18,6 @@ type worker struct {
 	ctx    context.Context
 	number int
 	pace   Pace
-	// While it passes on the lines of some rows, class is that of the current one, from 1. batch counts the series.Rows.
-	batch, class int
 
 	chosen  []series.Pair
 	key     []byte

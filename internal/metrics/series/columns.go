@@ -34,6 +34,7 @@ const (
 	Even                        // no spacing is a tenth longer than another
 	Unpaired                    // no three spacings alternate as those of two senders do. Only sheets find that out
 	Modest                      // each that is no marker is a number, neither -0 nor so large that a formula could overflow
+	Ended                       // the last is a staleness marker. Only sheets note that
 )
 
 // Values returns all the values.

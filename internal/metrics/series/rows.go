@@ -18,12 +18,26 @@ type Rows struct {
 }
 
 // Row has the points from First up to End.
-type Row struct{ First, End, Class int32 }
+type Row struct {
+	First, End, Class int32
+	Ended             bool // the last is a staleness marker
+}
 
 // Classes has the needed labels of rows, besides the name and the job.
 type Classes interface {
 	Len() int
 	AppendPairs(dst []Pair, class int32) []Pair
+}
+
+// CountUpTo counts those of a row's times that are not after one. It begins at a guess.
+func CountUpTo(times []int32, count int32, at int64) int32 {
+	for count > 0 && int64(times[count-1]) > at {
+		count--
+	}
+	for int(count) < len(times) && int64(times[count]) <= at {
+		count++
+	}
+	return count
 }
 
 // Lend makes c show the values of some rows, without their times. c must not be used for anything else.

@@ -2,7 +2,6 @@ package sources
 
 import (
 	"math"
-	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/model/value"
@@ -21,9 +20,12 @@ func OrdinaryTraits(name string, s *series.Selector) series.Traits {
 	return series.Unmarked | series.Unpaired
 }
 
-// TraitsOf returns all the traits of some floats. They hold for any stretch of those too.
+// TraitsOf returns all the traits of some floats. But for Ended, they hold for any stretch of those too.
 func TraitsOf(times []int32, values []float64) series.Traits {
 	traits := series.Unmarked | series.Rising | series.Even | series.Unpaired
+	if len(values) > 0 {
+		traits |= ended(values[len(values)-1])
+	}
 	shortest, longest := int64(math.MaxInt32), int64(0)
 	for i := 1; i < len(times); i++ {
 		spacing := int64(times[i] - times[i-1])
@@ -50,7 +52,14 @@ func TraitsAfter(had series.Traits, times []int32, values []float64) series.Trai
 	if last < 3 || times[last]-times[last-1] != times[last-1]-times[last-2] || had&series.Even == 0 {
 		return TraitsOf(times, values)
 	}
-	return had &^ contradicted(values[last-1], values[last])
+	return had&^(series.Ended|contradicted(values[last-1], values[last])) | ended(values[last])
+}
+
+func ended(last float64) series.Traits {
+	if value.IsStaleNaN(last) {
+		return series.Ended
+	}
+	return 0
 }
 
 // contradicted returns the traits that a series lacks in which one value follows another.
@@ -65,14 +74,20 @@ func contradicted(before, after float64) series.Traits {
 }
 
 // Server is a source that names a replica.
-type Server struct{ strand strand }
+type Server struct {
+	strand  strand
+	scrapes bool // it has no other label, as that of a Prometheus server has none
+}
 
 // ServerOf takes a pair that NamesReplica.
-func ServerOf(p series.Pair) *Server { return &Server{strand{source: &source{Source: p.Source()}}} }
+func ServerOf(p series.Pair) *Server {
+	s := p.Source()
+	return &Server{strand{source: &source{Source: s}}, s.OnlyReplica() == s}
+}
 
 // Precedes reports whether s is the first of a pair of Prometheus servers, of which o is the second.
 func (s *Server) Precedes(o *Server) bool {
-	return s.strand.OnlyReplica() == s.strand.Source && o.strand.OnlyReplica() == o.strand.Source && compareReplicas(s.strand, o.strand) < 0
+	return s.scrapes && o.scrapes && compareReplicas(s.strand, o.strand) < 0
 }
 
 // MarginAt returns how far beyond its span the series of a server is read, if it has some usual spacing.
@@ -93,12 +108,12 @@ func (s Scrapes) spacing() int64 {
 }
 
 func (s Scrapes) between(minTime, maxTime int64) Scrapes {
-	end := len(s.Times)
-	for end > 0 && s.at(end-1) > maxTime {
-		end--
+	end := series.CountUpTo(s.Times, int32(len(s.Times)), maxTime-s.Base)
+	var guess int64 // as if they were evenly apart
+	if end > 1 && minTime > s.at(0) {
+		guess = min((minTime-s.at(0))*int64(len(s.Times)-1)/(s.last()-s.at(0))+1, int64(end))
 	}
-	first, _ := slices.BinarySearch(s.Times[:end], int32(min(max(minTime, s.Base), s.Base+math.MaxInt32)-s.Base))
-	return Scrapes{s.Base, s.Times[first:end]}
+	return Scrapes{s.Base, s.Times[series.CountUpTo(s.Times[:end], int32(guess), minTime-1-s.Base):end]}
 }
 
 // AloneSuffices reports whether a series is what its only server has sent. Nobody else has sent any of it from some time on.

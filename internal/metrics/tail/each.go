@@ -128,7 +128,7 @@ func (sc *scanner) eachOfGroup(ctx context.Context, p *Pinned, g *pinnedGroup, v
 		return nil
 	}
 	err := sc.eachSlot(ctx, p, g, func(slot int, numbers []byte) error {
-		if !all && !sc.lacking.isIn(numbers, g, sought) || v != nil && v.rows[slot].traits&lackingRow == 0 {
+		if !all && !sc.lacking.isIn(numbers, g, sought) || v != nil && v.rows[slot].odd&lackingRow == 0 {
 			return nil
 		}
 		err := sc.visit(p, g, slot, numbers, visit)

@@ -68,6 +68,7 @@ type sheetRow struct {
 	count  uint16
 	room   uint8
 	traits series.Traits
+	odd    oddities // only in a scan's copy
 }
 
 func (r sheetRow) end() int32 { return r.first + int32(r.count) }
@@ -240,7 +241,7 @@ func (s *sheet) move(row *sheetRow, place, at int32, f float64) {
 	first, room := len(s.times), roomFor(row.count)
 	s.times = append(append(append(s.times, s.times[row.first:place]...), at), s.times[place:row.end()]...)
 	s.values = append(append(append(s.values, s.values[row.first:place]...), f), s.values[place:row.end()]...)
-	*row = sheetRow{int32(first), row.count + 1, uint8(room), sources.TraitsOf(s.times[first:], s.values[first:])}
+	*row = sheetRow{first: int32(first), count: row.count + 1, room: uint8(room), traits: sources.TraitsOf(s.times[first:], s.values[first:])}
 	s.times, s.values = s.times[:len(s.times)+room], s.values[:len(s.values)+room]
 }
 
@@ -288,7 +289,7 @@ func (s *sheet) layOut(now int64) {
 			times[int(first)+j] = at - shift
 		}
 		copy(values[first:], s.values[row.first:row.end()])
-		s.rows[i] = sheetRow{first, row.count, row.room, sources.TraitsOf(times[first:end], values[first:end])}
+		s.rows[i].first, s.rows[i].traits = first, sources.TraitsOf(times[first:end], values[first:end])
 		first = end + int32(row.room)
 	}
 	s.from, s.times, s.values = from, times, values

@@ -95,7 +95,7 @@ func (sc *scanner) eachRow(p *Pinned, g *pinnedGroup, visit series.Visit) (count
 		slot := sc.single[i]
 		if sc.unpacked = v.appendFloats(sc.unpacked[:0], slot, &p.filter.Selector); len(sc.unpacked) > 0 {
 			sc.series.Points, sc.series.Columns = series.Points{Floats: sc.unpacked}, nil
-			sc.series.Siblings = v.rows[slot].traits&strandedRow != 0
+			sc.series.Siblings = v.rows[slot].odd&strandedRow != 0
 			err = sc.label(p, g, slot, labels.of(slot), visit)
 			count++
 		}
@@ -117,8 +117,8 @@ func (sc *scanner) listRows(p *Pinned, g *pinnedGroup) (sourced bool) {
 	for slot, row := range v.rows {
 		switch {
 		case row.count == 0:
-		case together && row.traits&(wanted|oddRow) == wanted:
-			list = append(list, series.Row{First: row.first, End: row.end(), Class: int32(sc.classes.of[slot])})
+		case together && row.has(wanted):
+			list = append(list, series.Row{First: row.first, End: row.end(), Class: int32(sc.classes.of[slot]), Ended: row.traits&series.Ended != 0})
 			sourced = sourced || g.strands == series.Keyed && v.strands[slot].labels != 0
 		default:
 			single = append(single, slot)

@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/value"
 	"github.com/zeebo/xxh3"
 
 	"pail/internal/metrics/series"
@@ -46,6 +45,9 @@ func (s *sheet) describeStrands(g *pinnedGroup) {
 type strandSorter struct {
 	table []int32 // of places in keyed, from 1, with linear probing
 	keyed []keyedRows
+	// ordered is the last two servers of which the first was found to precede the second.
+	ordered [2]*sources.Server
+	touched int32 // keeps the compiler from leaving touchTimes out
 }
 
 // keyedRows is the first two rows that have some key, and how many there are.
@@ -72,16 +74,19 @@ func (s *strandSorter) sort(p *Pinned, family []pinnedGroup) {
 		v := p.viewOf(g)
 		if v != nil {
 			knownFrom = max(knownFrom, v.from)
+			if g.sheet.paired && p.filter.TakesRows() {
+				s.touched += v.touchTimes()
+			}
 		}
 		for slot, id := range g.ids {
-			if v == nil || v.rows[slot].count > 0 || v.rows[slot].traits&lackingRow != 0 {
+			if v == nil || v.rows[slot].count > 0 || v.rows[slot].odd&lackingRow != 0 {
 				s.add(p, uint32(id), rowAt{int32(g.view), int32(slot)})
 			}
 		}
 	}
 	wanted := sources.OrdinaryTraits(family[0].family.name, &p.filter.Selector)
 	for i := range s.keyed {
-		if k := &s.keyed[i]; !p.settleStrands(k, wanted, knownFrom) {
+		if k := &s.keyed[i]; !s.settle(p, k, wanted, knownFrom) {
 			p.markStranded(k.rows[0])
 			p.markStranded(k.rows[1])
 		}
@@ -106,9 +111,34 @@ func (s *strandSorter) add(p *Pinned, key uint32, row rowAt) {
 	}
 }
 
+// touchTimes reads the chosen rows' times in order, which is far quicker than waiting for each when its pair is looked at.
+func (v *sheetView) touchTimes() (sum int32) {
+	const perLine = 16
+	for _, row := range v.rows {
+		for at := row.end() - 1; at >= row.first; at -= perLine {
+			sum += v.times[at]
+		}
+	}
+	return sum
+}
+
+func (s *strandSorter) precedes(a, b *sources.Server) bool {
+	switch s.ordered {
+	case [2]*sources.Server{a, b}:
+		return true
+	case [2]*sources.Server{b, a}:
+		return false
+	}
+	precedes := a.Precedes(b)
+	if precedes {
+		s.ordered = [2]*sources.Server{a, b}
+	}
+	return precedes
+}
+
 func (p *Pinned) markStranded(at rowAt) {
 	if at.view != 0 {
-		p.views[at.view-1].rows[at.slot].traits |= strandedRow
+		p.views[at.view-1].rows[at.slot].odd |= strandedRow
 	}
 }
 
@@ -124,16 +154,12 @@ func (p *Pinned) strandAt(at rowAt) strandRow {
 	return strandRow{&v.rows[at.slot], v.strands[at.slot], v}
 }
 
-func (r strandRow) has(traits series.Traits) bool { return r.traits&(traits|oddRow) == traits }
-
-func (r strandRow) ended() bool { return value.IsStaleNaN(r.view.values[r.end()-1]) }
-
 func (r strandRow) scrapes() sources.Scrapes {
 	return sources.Scrapes{Base: r.view.from, Times: r.view.times[r.first:r.end()]}
 }
 
-// settleStrands reports whether one of the rows with some key is the whole series. It then takes out the other.
-func (p *Pinned) settleStrands(k *keyedRows, wanted series.Traits, knownFrom int64) bool {
+// settle reports whether one of the rows with some key is the whole series. It then takes out the other.
+func (s *strandSorter) settle(p *Pinned, k *keyedRows, wanted series.Traits, knownFrom int64) bool {
 	if k.count > 2 || k.rows[0].view == 0 || k.count == 2 && k.rows[1].view == 0 {
 		return false
 	}
@@ -151,12 +177,12 @@ func (p *Pinned) settleStrands(k *keyedRows, wanted series.Traits, knownFrom int
 	if first.server == nil || second.server == nil || first.labels != second.labels || !first.has(wanted|series.Even) || !second.has(wanted|series.Even) {
 		return false
 	}
-	if !first.server.Precedes(second.server) {
-		if first, second = second, first; !first.server.Precedes(second.server) {
-			return false
-		}
+	if s.precedes(second.server, first.server) {
+		first, second = second, first
+	} else if !s.precedes(first.server, second.server) {
+		return false
 	}
-	if first.ended() || second.ended() || !sources.FirstSuffices(first.scrapes(), second.scrapes(), &p.filter.Selector, knownFrom) {
+	if (first.traits|second.traits)&series.Ended != 0 || !sources.FirstSuffices(first.scrapes(), second.scrapes(), &p.filter.Selector, knownFrom) {
 		return false
 	}
 	second.count = 0

@@ -19,17 +19,20 @@ type sheetView struct {
 	lacking bool // some row is
 }
 
-// A scan notes these among the traits of its copy of a row.
+// oddities are what keeps a scan from taking a row together with the others.
+type oddities uint8
+
 const (
 	// lackingRow must be read from the group.
-	lackingRow series.Traits = 0x80 >> iota
+	lackingRow oddities = 1 << iota
 	// holedRow has some of the view's hidden points.
 	holedRow
 	// strandedRow may be only a part of a series.
 	strandedRow
-
-	oddRow = lackingRow | holedRow | strandedRow
 )
+
+// has reports whether a row is not odd, and has some traits.
+func (r *sheetRow) has(traits series.Traits) bool { return r.odd == 0 && r.traits&traits == traits }
 
 // pinSheet gives a group a view of its sheet, if that reaches back far enough.
 func (p *Pinned) pinSheet(g *pinnedGroup, visible func(signal.Ref) bool) {
@@ -51,7 +54,7 @@ func (p *Pinned) pinSheet(g *pinnedGroup, visible func(signal.Ref) bool) {
 	v.hide(s.live, visible)
 	for slot := range s.lacks {
 		if int(slot) < len(v.rows) {
-			v.rows[slot] = sheetRow{traits: lackingRow}
+			v.rows[slot] = sheetRow{odd: lackingRow}
 			v.lacking = true
 		}
 	}
@@ -65,7 +68,8 @@ func (p *Pinned) pinSheet(g *pinnedGroup, visible func(signal.Ref) bool) {
 func (v *sheetView) hide(live []livePoint, visible func(signal.Ref) bool) {
 	var repeated []uint64 // the places of the later points that repeat another, and are visible
 	seen := false
-	for i, point := range slices.Backward(live) {
+	for i := len(live) - 1; i >= 0; i-- {
+		point := &live[i]
 		if i == len(live)-1 || point.commit != live[i+1].commit {
 			seen = visible(point.commit)
 		}
@@ -88,9 +92,10 @@ func (v *sheetView) hide(live []livePoint, visible func(signal.Ref) bool) {
 		row := &v.rows[place>>32]
 		if v.times[row.end()-1] == int32(place) {
 			row.count--
+			row.traits &^= series.Ended // if the one before is a marker, the row is not Unmarked
 			return true
 		}
-		row.traits |= holedRow
+		row.odd |= holedRow
 		return false
 	})
 	slices.Sort(v.hidden)
@@ -104,7 +109,7 @@ func (v *sheetView) appendFloats(dst []series.Float, slot int, s *series.Selecto
 		if t < s.MinTime || t > s.MaxTime {
 			continue
 		}
-		if row.traits&holedRow != 0 {
+		if row.odd&holedRow != 0 {
 			if _, hidden := slices.BinarySearch(v.hidden, livePoint{slot: uint16(slot), at: v.times[i]}.place()); hidden {
 				continue
 			}
