@@ -24,5 +24,7 @@ A group that has a copy [without an origin](tai-8-a-tail-closes-at-rows-without-
 
 **Test.** lab/sim: `TestALiveTailSendsOnlyTheLinesThatAreBackWhenAWriteIsSentAgainAfterALift`, `TestALiveTailSendsAWriteThatIsBackAfterItLostAllItsLines`, `TestALiveTailThatIsBehindAMergeClosesOnlyIfLinesAreBack` and `TestLiveTailsAgreeWithANaiveModelOfDeletionsLiftsAndRetries`.
 
+No test notices if copies with equal counts go uncompared while a deletion stands. That takes a retry that is purged before the earlier copy, and 60 new seeds had none.
+
 **Cost.** After a lift of logs, a step that meets copies of different sizes, or any retry while a deletion stands, reads its streams' lines within 30 s of them. A tail that catches up from blocks decodes their ids and filters twice.
 A retry of lines that have expired or been lost is sent again if the deletions have changed in between.

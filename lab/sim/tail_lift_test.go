@@ -132,7 +132,7 @@ func TestALiveTailThatIsBehindAMergeClosesOnlyIfLinesAreBack(t *testing.T) {
 }
 
 func TestLiveTailsAgreeWithANaiveModelOfDeletionsLiftsAndRetries(t *testing.T) {
-	for _, seed := range []uint64{0, 1, 2, 3, 231, 367} {
+	for _, seed := range []uint64{0, 1, 2, 3, 231, 367, 9029} {
 		for nodes := 1; nodes <= 2; nodes++ {
 			t.Run(fmt.Sprint("seed ", seed, " nodes ", nodes), func(t *testing.T) {
 				play(t, func(s *stage) { playTailedLifts(s, rand.New(rand.NewPCG(seed, 1)), nodes) })
