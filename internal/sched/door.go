@@ -193,7 +193,7 @@ func (s *Scheduler) enter(ctx context.Context, c *caller, r *request) bool {
 		return true
 	}
 	s.mu.Unlock()
-	admitted := r.await(ctx, admitTimeout)
+	admitted := r.await(ctx, patienceAtDoor(ctx))
 	s.Waited("admission", s.now()-began)
 	gone := (admitted || ctx.Err() != nil) && clientGone(ctx) != nil
 	s.mu.Lock()

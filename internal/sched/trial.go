@@ -57,6 +57,21 @@ func KnownLong(ctx context.Context) context.Context {
 	return context.WithValue(ctx, knownLongKey{}, true)
 }
 
+type cameKey struct{}
+
+// CameAt returns a context for a read that has been at the door before. Its waits there add up to admitTimeout at most.
+func CameAt(ctx context.Context, came time.Time) context.Context {
+	return context.WithValue(ctx, cameKey{}, came)
+}
+
+// patienceAtDoor returns for how long a request may still wait to be admitted.
+func patienceAtDoor(ctx context.Context) time.Duration {
+	if came, ok := ctx.Value(cameKey{}).(time.Time); ok {
+		return max(admitTimeout-time.Since(came), 0)
+	}
+	return admitTimeout
+}
+
 // try returns a context that ends with notQuick if the task becomes long. The scheduler's lock is held.
 func (t *Task) try(ctx context.Context, notQuick error) context.Context {
 	t.notQuick = notQuick
