@@ -57,6 +57,7 @@ func (p *supply) look(now time.Duration) {
 // for most of the time. One look counts for little, however long, since the process may have been paused.
 func (p *supply) learnCapacity(used, span time.Duration) {
 	const nearlyAll = 0.9
+	const timersExaggerate = 3 // times what a quota leaves, since they miss the ends of its stops
 	got := float64(used) / float64(span)
 	approach := func(seen float64) { p.capacity += (seen - p.capacity) * float64(supplyEvery) / float64(halfLife) }
 	switch {
@@ -64,8 +65,10 @@ func (p *supply) learnCapacity(used, span time.Duration) {
 		approach(got)
 	case got > p.capacity:
 		approach(got)
-	case p.mostlyStopped(): // timers tend to fire just after a stop, so they show too much
-		approach(min(p.capacity, max(got, p.cores*(1-p.stopped()))))
+	case p.mostlyStopped() && got*timersExaggerate >= p.cores*(1-p.stopped()): // it runs whenever it can
+		approach(got)
+	case p.mostlyStopped():
+		approach(min(p.capacity, p.cores*(1-p.stopped())))
 	default:
 		p.capacity *= math.Exp2(float64(span) / float64(doubtAfter))
 	}

@@ -120,3 +120,15 @@ func TestANodeThatIsMostlyStoppedKnowsItsCapacityThoughItIsNotFull(t *testing.T)
 		})
 	}
 }
+
+func TestANodeThatIsMostlyStoppedBelievesItsTimersOnlyWhileItIsNearlyIdle(t *testing.T) {
+	for cores, want := range map[int]float64{4: 1, 16: 6} {
+		withBench(t, cores, func(b *bench) {
+			m := b.onMachine(int64(cores), 0)
+			b.supply.stopped = func() float64 { return 5. / 8 }
+			b.hogMachine(m, 1)
+			time.Sleep(20 * time.Second)
+			assert.InDelta(t, want, b.Capacity(), 0.1)
+		})
+	}
+}
