@@ -2,17 +2,21 @@ package cluster
 
 import (
 	"context"
+	"time"
 
 	"pail/internal/base/wire"
+	"pail/internal/cluster/placement"
 	"pail/internal/health"
+	"pail/internal/sched"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 )
 
-// Delegates implements api.Delegator. A node does while the leader calls it slow.
+// Delegates implements api.Delegator. A slow node does while it is very late, or once it has stayed slow for
+// longer than any must. One that was slow for the moment of a flush would only move its load to the others, and make them slow in turn.
 func (c *Cluster) Delegates() bool {
 	self, _ := c.Catalog.Roster().Member(c.Self.Node)
-	return self.Slow()
+	return self.Slow() && (sched.From(c.life).Lateness() >= shedAt || time.Since(time.Unix(self.SlowSince, 0)) > placement.SlowFor)
 }
 
 // Delegate implements api.Delegator. It asks a query node that is fit, in this node's zone if it can.

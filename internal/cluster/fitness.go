@@ -9,7 +9,7 @@ import (
 	"pail/internal/sched"
 )
 
-// shedAt is the least lateness at which an ingester refuses. Where many share a few cores, some are slow and starved by chance.
+// shedAt is the least lateness at which an ingester refuses, and a node delegates its reads. Where many share a few cores, some are slow and starved by chance.
 const shedAt = 20 * time.Millisecond
 
 // missedCheckpoints is how many a node must have failed to read before it counts as without the bucket.

@@ -320,3 +320,18 @@ func TestAStarvedIngesterSendsOnOnlyTheWritesThatItCannotTake(t *testing.T) {
 		assert.Positive(s.t, sentOn(sluggish), "while writes wait to be admitted")
 	})
 }
+
+func TestANodeThatWasSlowForAMomentAnswersItsOwnClients(t *testing.T) {
+	play(t, func(s *stage) {
+		z := s.zones(1, 1, 4)[0]
+		slow := z.queriers[3]
+		slow.SlowDown(sluggish)
+		time.Sleep(5 * time.Second)
+		slow.SlowDown(0)
+		member, _ := s.roster().Member(slow.ID())
+		require.True(s.t, member.Slow())
+		delegated := s.count(callsOf(readCall))
+		s.sees(slow, 1, check.Default, s.write(z.ingesters[0], 0)...)
+		require.Zero(s.t, delegated.Load())
+	})
+}

@@ -10,8 +10,8 @@ const (
 	// So when all are overloaded none is slow, and no duty moves to a node that would do no better.
 	tolerable = 5 * time.Millisecond
 	slowerBy  = 3
-	// slowFor is the least time for which it stays so. It may seem fit only because it has been relieved.
-	slowFor = 30 * time.Second
+	// SlowFor is the least time for which it stays so. It may seem fit only because it has been relieved.
+	SlowFor = 30 * time.Second
 	// Stalled is the lateness of a node that cannot be relied on to load, flush or scan a shard, such as one that has lost the bucket.
 	Stalled = time.Minute
 )
@@ -19,7 +19,8 @@ const (
 func (n *node) stalled() bool { return n.Lateness >= Stalled }
 
 // judgeFitness says which nodes are slow. One that was must come down to half of the bar.
-// A weak node is slow too, or it would get its duties back whenever their loss had relieved it.
+// A weak node stays slow, or it would get its duties back whenever their loss had relieved it. It becomes so only while
+// the others are prompt: those that fill last merely seem strong, since they have yet to learn what they get.
 //
 // Where cores are short, a kernel wakes an idle process sooner than a busy one. So a node with a duty must also be far
 // later than the others that have one. If it were held only against idle spares, each would be slow as soon as it had taken over.
@@ -52,9 +53,9 @@ func (p *decision) judgeFitness() {
 		}
 		bar := min(max(tolerable, slowerBy*usual), Stalled/2)
 		switch {
-		case !was.Slow() && (n.Lateness > bar || n.weak()):
+		case !was.Slow() && (n.Lateness > bar || n.weak() && usual <= tolerable):
 			n.SlowSince = p.Now.Unix()
-		case was.Slow() && !n.weak() && n.Lateness <= bar/2 && p.Now.Sub(time.Unix(was.SlowSince, 0)).Abs() > slowFor:
+		case was.Slow() && !n.weak() && n.Lateness <= bar/2 && p.Now.Sub(time.Unix(was.SlowSince, 0)).Abs() > SlowFor:
 			n.SlowSince = 0
 		}
 	}

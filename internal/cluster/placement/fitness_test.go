@@ -44,7 +44,7 @@ func TestANodeIsSlowAtOnceAndFitAgainOnlyAfterAWhile(t *testing.T) {
 	require.Equal(t, []int{4}, f.after(time.Second, catalog.Member.Slow))
 	require.EqualValues(t, 4, f.Roster.Standbys[3].Node)
 	f.Nodes[3].Lateness = 0
-	require.Equal(t, []int{4}, f.after(slowFor/2, catalog.Member.Slow), "too soon")
+	require.Equal(t, []int{4}, f.after(SlowFor/2, catalog.Member.Slow), "too soon")
 	f.Nodes[3].Lateness = tolerable
 	require.Equal(t, []int{4}, f.after(time.Hour, catalog.Member.Slow), "too near the bar")
 	f.Nodes[3].Lateness, f.Nodes[3].State = 0, Late
@@ -91,4 +91,17 @@ func TestANodeThatIsLateOnlyAsAllBusyOnesAreKeepsItsDuty(t *testing.T) {
 	}
 	load(12*time.Millisecond, 2*time.Millisecond)
 	require.Equal(t, []int{1, 20}, f.after(time.Second, catalog.Member.Slow), "the flusher and the leader, once other busy nodes are on time")
+}
+
+func TestANodeThatFillsFirstIsNotSlowWhileTheOthersAreLateToo(t *testing.T) {
+	for lateness, want := range map[time.Duration]bool{time.Millisecond: true, 20 * time.Millisecond: false} {
+		w := newWorld(6, 3)
+		w.settle(t)
+		for i := range w.nodes {
+			w.nodes[i].Lateness = lateness
+		}
+		w.nodes[0].Capacity = 0.5
+		w.round()
+		require.Equal(t, want, w.roster.Members[0].Slow())
+	}
 }
