@@ -23,6 +23,7 @@ import (
 	"pail/internal/store/catalog"
 	"pail/internal/store/segment"
 	"pail/internal/store/stamp"
+	"pail/lab/known"
 )
 
 func TestNoNodeOpensARestoreThatWasKilledAndItCanBeRunAgain(t *testing.T) {
@@ -338,5 +339,21 @@ func TestARestoreSaysThatItsStoreAsksForNoCredentials(t *testing.T) {
 		result, err := r.tryRestore(t.Context(), r.empty(), backup.RestoreOptions{})
 		require.NoError(t, err)
 		assert.Contains(t, strings.Join(result.Notes, " "), "asks for no credentials")
+	})
+}
+
+// The old prefix was emptied and restored into, while an old node was frozen just before it put a record.
+func TestBugARecordOfAFrozenOldNodeDoesNotDamageARestoredStore(t *testing.T) {
+	if known.Bug(t, "restores-1", `ends at slot \d+, and slot \d+ is taken`) {
+		return
+	}
+	withRig(t, func(t *testing.T, r *rig) {
+		rows := r.fill()
+		r.backUp(backup.Options{})
+		r.write()
+		late := r.Write(compacttest.Row{Tenant: "default", Time: time.Now().UnixMilli()})
+		restored := r.restore(backup.RestoreOptions{})
+		restored.Plant(late.Key(), r.Object(late.Key()))
+		assert.Equal(t, rows, r.open(r.connect(restored.Bucket)).Rows())
 	})
 }

@@ -12,6 +12,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
 - [K69](k69-a-trickle-overrates-a-shaped-link.md): after a trickle of small puts, a link that allows bursts is overrated
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
+- [restores-1](restores-1-a-frozen-nodes-record.md): a frozen old node's record can land in a store that was restored onto its prefix
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [tally-2](tally-2-a-restarted-node-never-finds-its-side.md): a node that restarts on the smaller side of a partition is never found by that side
