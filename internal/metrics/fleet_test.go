@@ -51,9 +51,9 @@ type life struct {
 }
 
 func (l *life) timed(stage string, do func()) {
-	start := time.Now()
+	start := cpuTime()
 	do()
-	l.spent[stage] += time.Since(start)
+	l.spent[stage] += cpuTime() - start
 }
 
 func live(b *testing.B, f *fleet.Fleet) *life {
