@@ -156,15 +156,9 @@ func (k *keyer) keysOf(f *series.Family) keys.Range {
 	return k.jobKeys
 }
 
-// identify returns the keys of a series' job, and its id.
-func (k *keyer) identify(f *series.Family, set []byte) (jobKeys keys.Range, id series.StrandID) {
-	jobKeys = k.keysOf(f)
-	return jobKeys, series.StrandIDOf(set, k.seed)
-}
-
 func (k *keyer) keyOf(f *series.Family, set []byte) uint64 {
-	jobKeys, id := k.identify(f, set)
-	return series.Key(jobKeys, id.ID)
+	jobKeys := k.keysOf(f)
+	return series.Key(jobKeys, series.ID(set, k.seed))
 }
 
 // tally adds up the signal.Contents of rows.

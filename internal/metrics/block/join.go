@@ -174,7 +174,7 @@ func (j *joiner) joinSeries(ctx context.Context) error {
 
 // sink moves the first reader to its place among the others, which are in the order of their rows' first points.
 func sink(queue []*reader) {
-	for i := 1; i < len(queue) && queue[i].start().compare(queue[i-1].start()) < 0; i++ {
+	for i := 1; i < len(queue) && queue[i].startsBefore(&queue[i-1].Row); i++ {
 		queue[i-1], queue[i] = queue[i], queue[i-1]
 	}
 }
@@ -197,6 +197,10 @@ func (p position) compare(o position) int {
 		return cmp.Compare(p.time, o.time)
 	}
 	return bytes.Compare(o.data, p.data)
+}
+
+func (r *Row) startsBefore(o *Row) bool {
+	return r.MinTime < o.MinTime || r.MinTime == o.MinTime && r.start().compare(o.start()) < 0
 }
 
 // start returns the position of the row's first point.

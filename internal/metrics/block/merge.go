@@ -14,13 +14,13 @@ import (
 
 // Merge implements signal.Signal.
 func Merge(ctx context.Context, h *keys.Hasher, inputs []signal.Block, horizon func(tenant string) int64, out signal.BlockSink) error {
-	m := merger{keyer: keyer{hasher: h}, horizonOf: horizon}
+	m := merger{ids: identifier{keyer: keyer{hasher: h}}, horizonOf: horizon}
 	return m.run(ctx, inputs, out)
 }
 
 // Purge implements signal.Signal, given what is deleted of each tenant.
 func Purge(ctx context.Context, h *keys.Hasher, b signal.Block, deleted map[string]series.Deleted, out signal.BlockSink) error {
-	m := merger{keyer: keyer{hasher: h}, horizonOf: func(string) int64 { return math.MinInt64 }, deletedOf: deleted}
+	m := merger{ids: identifier{keyer: keyer{hasher: h}}, horizonOf: func(string) int64 { return math.MinInt64 }, deletedOf: deleted}
 	return m.run(ctx, []signal.Block{b}, out)
 }
 
@@ -55,7 +55,7 @@ func (f *file) allGroups() []int { return indexes(len(f.Groups)) }
 // merger makes new rows of the rows of one series after another.
 type merger struct {
 	out       grouper
-	keyer     keyer
+	ids       identifier
 	horizonOf func(tenant string) int64
 	deletedOf map[string]series.Deleted
 
@@ -100,7 +100,8 @@ func (m *merger) beginSeries(ctx context.Context, r *Row) (err error) {
 	m.begun = true
 	m.family = r.Family
 	m.set = append(m.set[:0], r.Set...)
-	m.key = m.keyer.keyOf(&m.family, m.set)
+	jobKeys, id := m.ids.identify(&m.family, m.set)
+	m.key = series.Key(jobKeys, id.ID)
 	if m.deleted = m.deletedOf[r.Tenant]; len(m.deleted) > 0 {
 		m.deleted, err = m.deleted.Of(ctx, r.Stream, &series.Series{Name: r.Name, Job: r.Job, Pairs: series.SplitSet(nil, m.set)})
 	}

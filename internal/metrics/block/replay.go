@@ -138,7 +138,7 @@ func (p *Replay) Read(ctx context.Context, within []Range, minTime, maxTime int6
 		}
 		return groups
 	}
-	k := keyer{hasher: p.hasher}
+	k := identifier{keyer: keyer{hasher: p.hasher}}
 	var begun, wanted bool
 	visit := func(r *Row, newSeries bool) error {
 		begun = begun && !newSeries

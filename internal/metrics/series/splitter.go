@@ -40,6 +40,9 @@ func (s *Splitter) Next(set []byte, changed func(place int, p Pair)) int {
 	return len(ends)
 }
 
+// Reset forgets the last set.
+func (s *Splitter) Reset() { s.set, s.ends = nil, s.ends[:0] }
+
 // CommonPrefix returns how many bytes a and b begin with alike.
 func CommonPrefix(a, b []byte) int {
 	size := min(len(a), len(b))

@@ -38,14 +38,15 @@ type Loader struct {
 	batch   []loaded
 	data    wire.Writer
 
-	current loaded
-	count   int           // of the current series' points so far
-	short   series.Points // of its parts that are yet to be joined
-	cut     series.Points
-	codec   series.Codec
-	pairs   []series.Pair
-	writer  runWriter
-	last    lastWriter
+	current  loaded
+	count    int           // of the current series' points so far
+	short    series.Points // of its parts that are yet to be joined
+	cut      series.Points
+	codec    series.Codec
+	pairs    []series.Pair
+	splitter series.Splitter
+	writer   runWriter
+	last     lastWriter
 }
 
 // loaded is a series whose set is Loader.data from start up to parts, and whose parts follow up to end.
@@ -260,12 +261,19 @@ func (l *Loader) findPlaces(s *service, batch []loaded) *family {
 	before := s.bytes
 	f := l.tail.family(s, l.family.Stream, []byte(l.family.Name))
 	at := nowhere
+	l.splitter.Reset()
+	notePair := func(place int, p series.Pair) {
+		if place == len(l.pairs) {
+			l.pairs = append(l.pairs, p)
+		}
+		l.pairs[place] = p
+	}
 	for i := range batch {
 		one := &batch[i]
 		at = f.find(one.id, at)
 		if at == nowhere {
-			l.pairs = series.SplitSet(l.pairs[:0], l.data.B[one.start:one.parts])
-			at = s.create(f, one.id, l.pairs)
+			count := l.splitter.Next(l.data.B[one.start:one.parts], notePair)
+			at = s.create(f, one.id, l.pairs[:count])
 		}
 		one.at = at
 	}
