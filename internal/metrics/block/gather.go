@@ -1,7 +1,6 @@
 package block
 
 import (
-	"bytes"
 	"context"
 	"math"
 
@@ -23,24 +22,16 @@ type gatherer struct {
 	ready      []readyGroup    // that wait for it
 	readyBytes int64
 
-	cursor  chunk.Cursor
-	numbers map[series.StrandID]int // of the family's series, by id
-	found   []gathered
-	sets    []byte
-	pile    series.Pile
-	held    int64 // the memory of those four
-	points  series.Points
+	cursor chunk.Cursor
+	found  seriesList
+	pile   series.Pile
+	held   int64 // the memory of those two
+	points series.Points
 }
 
 type readyGroup struct {
 	encodedGroup
 	to *writer
-}
-
-// gathered is a series: its id, its number in the pile and where its set is.
-type gathered struct {
-	id                 series.StrandID
-	number, start, end int
 }
 
 func newGatherer(f *flusher) *gatherer {
@@ -166,35 +157,24 @@ func (g *gatherer) spill(ctx context.Context, family *sections) (int, error) {
 
 // numberOf numbers the cursor's series, trying a guess first.
 func (g *gatherer) numberOf(c *chunk.Cursor, guess int) int {
-	if guess < len(g.found) && g.found[guess].id == c.StrandID() {
-		return guess
-	}
-	if number, known := g.numbers[c.StrandID()]; known {
-		return number
-	}
-	if g.numbers == nil {
-		g.numbers = map[series.StrandID]int{}
-	}
-	number := len(g.found)
-	start := len(g.sets)
-	g.numbers[c.StrandID()] = number
-	g.sets = series.AppendSet(g.sets, c.Pairs())
-	g.held += int64(seriesBytes + len(g.sets) - start)
-	g.found = append(g.found, gathered{c.StrandID(), number, start, len(g.sets)})
+	count, bytes := len(g.found.all), len(g.found.sets)
+	number := g.found.number(c.StrandID(), guess, c.Pairs)
+	g.held += int64(seriesBytes*(len(g.found.all)-count) + len(g.found.sets) - bytes)
 	return number
 }
 
 // makeRows makes rows of the series that are gathered, and forgets them.
 func (g *gatherer) makeRows(ctx context.Context, family *sections) error {
-	bySet := func(a, b gathered) int { return bytes.Compare(g.sets[a.start:a.end], g.sets[b.start:b.end]) }
-	if err := columns.Sort(ctx, g.found, bySet); err != nil {
+	order, err := g.found.sorted(ctx)
+	if err != nil {
 		return err
 	}
-	for _, s := range g.found {
-		key := series.Key(family.jobKeys, s.id.ID)
-		set := g.sets[s.start:s.end]
+	for _, item := range order {
+		number := numberIn(item)
+		key := series.Key(family.jobKeys, g.found.all[number].id.ID)
+		set := g.found.set(number)
 		g.points.Reset()
-		g.pile.AppendTo(&g.points, s.number)
+		g.pile.AppendTo(&g.points, number)
 		g.points.Normalize()
 		for rest := g.points; rest.Len() > 0; {
 			class, part := g.firstClass(rest)
@@ -208,13 +188,7 @@ func (g *gatherer) makeRows(ctx context.Context, family *sections) error {
 			return err
 		}
 	}
-	// Clearing a map takes as long as it has ever been large.
-	if len(g.numbers) > 256 {
-		g.numbers = nil
-	}
-	clear(g.numbers)
-	g.found = g.found[:0]
-	g.sets = g.sets[:0]
+	g.found.reset()
 	g.pile.Reset()
 	g.held = 0
 	return nil
