@@ -155,6 +155,9 @@ func TestListingsOfTheHourNeedNoBlocksAndCacheNoSamples(t *testing.T) {
 	}
 	assert.False(t, b.readsBlocks(lists))
 	require.NoError(t, b.Restart(t.Context(), cutsWithin(2, "api"), true))
+	assert.False(t, b.readsBlocks(lists), "a new replica learns of listings too")
+	require.NoError(t, b.Restart(t.Context(), nil, false))
+	require.NoError(t, b.Warm(t.Context()))
 	assert.True(t, b.readsBlocks(lists))
 	b.extend()
 	assert.False(t, b.readsBlocks(lists))
@@ -261,6 +264,35 @@ func TestWhileAnHourIsLoadedOneScanReadsBlocksAndTheOthersWaitForIt(t *testing.T
 			})
 		})
 	}
+}
+
+func TestAListingOfEverythingWaitsForTheHourAndReadsNoBlock(t *testing.T) {
+	blocks := flushEachMinute(t, 10, func(at int64) []row { return scrapeOf(fmt.Sprint("m", at), at, 0, 3) })
+	synctest.Test(t, func(t *testing.T) {
+		tail := atEpoch().NewTail(keys.All, blocks)
+		require.NoError(t, warm(t.Context(), tail, blocks))
+		var listing sync.WaitGroup
+		listing.Go(func() {
+			c := query.Client{Scanner: onePiece{tail: tail, blocks: allUnreadable(blocks), warming: true}, Hasher: hasher, Tenant: tenant}
+			names, err := c.LabelValues(t.Context(), query.Match{MinTime: epoch - hour, MaxTime: epoch}, "__name__")
+			assert.NoError(t, err)
+			assert.Len(t, names, 10)
+		})
+		synctest.Wait()
+		require.NoError(t, extend(t.Context(), tail, blocks))
+		listing.Wait()
+	})
+}
+
+func TestASeriesOfWhichOnlyTheLastTimeIsKeptStaysHiddenAfterAPurge(t *testing.T) {
+	tail := atEpoch().NewTail(keys.All, nil)
+	require.NoError(t, tail.Add(0, writeOf(t, tenant, nil, scrape(epoch-20*minute, 0, 2)...).Chunks))
+	tail.Trim(t.Context(), signaltest.CompactedBelow(1))
+	deletion := signal.Deletion{Tenant: tenant, Kind: signal.Metrics, Keys: keys.All, End: epoch * 1e6, Selectors: []string{`m{i="0"}`}}
+	c := query.Client{Scanner: onePiece{tail: tail, deleted: []signal.Hidden{{Deletion: deletion}}}, Hasher: hasher, Tenant: tenant}
+	values, err := c.LabelValues(t.Context(), query.Match{MinTime: epoch - hour, MaxTime: epoch}, "i")
+	require.NoError(t, err)
+	assert.Equal(t, []string{"1"}, values)
 }
 
 // damagedBlock counts its reads.

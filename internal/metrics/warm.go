@@ -80,7 +80,12 @@ func (w *warmth) await(ctx context.Context, tenant string, f *series.Filter, awa
 		w.want(tenant, f)
 		sched.Pause(ctx)
 		began := time.Now()
-		if leave := w.coldScans.enter(ctx, tenant, progress); leave != nil {
+		if f.LabelsOnly && f.Name.Only == nil { // it would read all that is being loaded, and take more time and memory for that
+			select {
+			case <-progress:
+			case <-ctx.Done():
+			}
+		} else if leave := w.coldScans.enter(ctx, tenant, progress); leave != nil {
 			return leave, nil
 		}
 		if ctx.Err() != nil {

@@ -19,7 +19,7 @@ func TestAReplicaThatWasNeverAskedHasTheHourOfWhatTheOtherWas(t *testing.T) {
 		writer, first := s.start(ingester), s.start(querier)
 		var rows []plainRow
 		for i := range 80 {
-			rows = append(rows, plainRow{kind: signal.Metrics, choice: i % 2, number: 2 * i, at: time.Now().Add(-time.Duration(i) * 30 * time.Second)})
+			rows = append(rows, plainRow{kind: signal.Metrics, choice: i % 2, number: 2 * i, at: time.Now().Add(-time.Duration(i) * 15 * time.Second)})
 		}
 		s.sendRows(writer, "default", rows)
 		s.rest()
@@ -52,7 +52,7 @@ func TestAReplicaThatWasNeverAskedHasTheHourOfWhatTheOtherWas(t *testing.T) {
 		s.until("the third serves again", func() bool { return s.servesAll(third) })
 		s.sendRows(writer, "default", []plainRow{{kind: signal.Metrics, choice: 2, at: time.Now()}})
 		s.rest()
-		time.Sleep(5 * time.Second)
+		time.Sleep(17 * time.Minute) // until the cache of blocks has forgotten what was read for m0
 		s.Obstruct(Lose, requests(third, "get", block.Folder))
 		second.Kill()
 		s.until("it alone does", serves(third))

@@ -178,14 +178,15 @@ func (t *Tail) Ask(tenant string, p *Pinned) (awaited []*Asking) {
 	}
 	all := Subject{Tenant: tenant, Stream: f.Stream, All: true}
 	switch {
-	case f.LabelsOnly && !lacks:
-	case f.Stream == series.Samples && f.Name.Only != nil:
+	case f.Stream == series.Samples && f.Name.Only != nil && (lacks || !f.LabelsOnly):
 		for _, name := range f.Name.Only {
 			ask(Subject{Tenant: tenant, Name: name})
 		}
 	case f.MinTime >= t.recent.Load():
 	case f.Stream != series.Samples || f.LabelsOnly:
-		ask(all)
+		if f.Name.Only == nil || lacks { // even an old tail notes that, for the replicas that will learn from it
+			ask(all)
+		}
 	default:
 		if names := namesOf(p.families); len(names) <= maxFoundNames {
 			ask(all)
@@ -242,11 +243,14 @@ func (t *Tail) begin(s Subject, at int64) *Asking {
 	return a
 }
 
-// has reports whether the tail has a subject's name, and how many names it has.
+// has reports whether the tail has a subject's name, or for a whole stream its tenant. It also returns how many names it has.
 func (t *Tail) has(s Subject) (has bool, names int) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return !s.All && t.named[metricName{s.Tenant, s.Name, s.Stream}] != nil, len(t.named)
+	if s.All {
+		return t.tenants[s.Tenant] != nil, len(t.named)
+	}
+	return t.named[metricName{s.Tenant, s.Name, s.Stream}] != nil, len(t.named)
 }
 
 // isNew reports whether the blocks may have points of the hour that the tail has never been given.
