@@ -62,3 +62,21 @@ Sheets, kept steps and the mends of the cold start and of loading have each been
 
 1. Does the cold start now take 15 s?
 2. How long do a lost zone, a lost third and the replacement of all query nodes take? The first and the last have not been run on this design.
+
+The run took 87 core-hours, with 62cfbab0. **Its hosts were much noisier.** They stole 13 to 24% of each role's cores on average, and 60% of some machines', and more whenever our own load rose. One generator ran 3 s late at p99.
+
+| Seconds | What happened | Write then read, p99, ms | Rules, p99, ms | Writes given up |
+|---|---|---|---|---|
+| 0 to 30 | A cold start | 5,758 in the first 10 s, and then under 1,000 | 3,787 | 0 |
+| 30 to 110 | Nothing | 971 | 143 | 0 |
+| 110 to 210 | A zone was lost for 40 s | 13,783 while it was away | 7,728 | 5,320 |
+| 210 to 310 | A third was lost for 40 s | given up | 4,740 | 53,707 |
+| 310 to 400 | All query nodes were replaced | given up, and no recovery | given up | 15,261 |
+
+No answer was found wrong, but 108,346 could not be judged, and two audits were incomplete.
+
+- **The cold start was mended.** The hot parts' new owners had not even begun to load for 19 s.
+- **A zone's ingesters ran out of CPU.** After the lost third, one zone had four machines, of which one lost 63% of its time. They needed about 15.5 of 17.5 usable cores, queued writes for 3 s, and refused 5,000 a second with a fifth of their cores idle.
+  The benchmark's hosts stay with their zone while any ingester in it is up. This is the old unexplained failure, and the run before had escaped it only by its quiet hosts. An ingester's profile is flat: decoding has 38%, gunzip 12%, and the kernel 9%.
+- **A change made it worse.** A starved ingester had been made to take the writes that it could, and answered them with a p99 of 1.2 to 1.5 s in calm.
+- **After the replacement, two shards waited 55 s on one slow node, and nobody flushed meanwhile.** Then flushes, second replicas and merges all began at once, and took the cores from the reads.
