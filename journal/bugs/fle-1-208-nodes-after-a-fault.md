@@ -73,6 +73,9 @@ In a profile of 60 nodes, 45% of the CPU was Go's scheduler and its monitor waki
 **Attempt.** A starved node sent a request again only after 12 s. It was run once, at a quarter of the size: 250 nodes on two cores, with `-scale 0.00025`. They were ready after 48 s, and without the change not after 240 s.
 But once the load began, no node served within three minutes, and writes timed out. So that loop slows the start, and is not all that keeps the collapse going. It was not kept, since a starved node would also take 12 s to get past one stalled request.
 
+**One tick and one probe.** A thousand nodes on 28 cores are now ready in under 6 s, and take 1.3 cores once they have settled. They were not run on eight again.
+Under a load of scale 0.05 that starts at once they still collapse, before any fault, unless few of them are query nodes. [The journal](../one-tick.md#a-thousand-nodes-under-load-still-fail) has those runs. The marked test is unchanged.
+
 **What broke in the fix, and was mended.**
 
 - A lane was closed before the next could be opened. If its fence was stuck, an ingester that flushed alone refused every write for as long. That had needed 2 idle minutes, and now needed 5 s. Lanes now close on the side.
