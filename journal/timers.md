@@ -38,6 +38,7 @@ The sizes of formats and the estimates of what something costs are left out. The
 | Flushing tails | `compact`, `shard` | A shard is flushed every **`--compact-interval`**, but not before its oldest rows have waited half of that. A flush has one core, unless memory is short or they have waited 10 s more than one and a half intervals. After 10 s a failed flush or a hole is tried again, and the second replica steps in half an interval after that. A flush takes 1/64 of `--memory` at a time, or 256 MiB if that is less, and may leave out 8 chunks that make it panic |
 | Merges | `compact` | They are planned every 3 s, or with each checkpoint of an idle store, and a plan lasts 1 min. Tiers span **16 min**, times 16 for each next one. A merge takes up to 32 blocks and **512 MiB**, and must grow each 1.5 times. Blocks are full at 160 MiB. Before a run has settled, which takes 5 to 75 s, 8 blocks merge if they hold under 8 MiB and grow 4 times. Blocks under 1 MiB need not grow, and 256 expire at once. A digest is built through a cache of 1 MiB. A failed merge rests 1 min, or 1 h after damage. Finished work waits 3 min for the store, and looks for its verdict every 3 s |
 | Sweeping | `compact` | A pass starts every **10 s**, takes 5 min at most and lists 100 pages of a folder. The grace is 20 s, or 45 s for blocks and 10 min for probes. That of blocks is at least 22 s more than the age of the oldest scan. After 2 min without garbage, folders are listed every 10 min. A losing copy is reported for 20 s. Rows that arrive expired stay 1 h |
+| Sheets | `metrics/tail` | They may take **1/4** of the memory for caches. A family gets them at a credit of 3 askings over its scrapes, and keeps at most 8. One that no scan has used for 6 min is freed. A scan makes 32 at most |
 | Cache of blocks | `store/block` | What is read once stays while the next **64 MiB** pass. What is not read again goes after 2 min, or after 16 min if it is under 256 KiB |
 | Moving blocks and segments | `store/block`, `store/segment`, the signals | One request reads up to **2 MiB**, and skips over gaps of 256 KiB in a block or 512 KiB in a segment. A block under 512 KiB is read whole. One read makes 64 requests at once. A scan reads 16 row groups at once, within a quarter of a task's memory. Uploads go in parts of 8 MiB, 3 at once, from 24 MiB on (with under 768 MiB of `--memory`, one at a time from 8 MiB on), and aborting one may take 10 s |
 | Requests to the bucket | `store/bucket` | A call has 4 attempts under way at most. An attempt hangs after **800 ms** and fails after **30 s**, plus time for its bytes, and a loser may run on for 6 s. Backoff grows from 10 to 800 ms. SlowDown starts it at 80 ms and costs 4 hedges. When over 4 puts have failed for 2 s, every second retry is a put to `probes/knock` whose condition cannot hold, until one is answered. A background call has 20 s, and a deletion 4 attempts |

@@ -180,7 +180,7 @@ func (s hotScanner) Scan(ctx context.Context, r keys.Range, request []byte) (rep
 	view := signal.View{Tenant: tenant, Keys: r.Clip(s.keys), Blocks: s.blocksIn, Charge: free, Borrow: free}
 	view.Visible = func(commit signal.Ref) bool { return int(commit) <= s.visible }
 	replies = make([][]byte, 1)
-	s.timed(s.class, s.selected, func() { replies[0], err = s.hotShard.tail.Scan(ctx, view, request) })
+	s.timed(s.class, s.selected, func() { replies[0], err = s.tail.Scan(ctx, view, request) })
 	return replies, err
 }
 
@@ -238,6 +238,10 @@ func BenchmarkHotShard(b *testing.B) {
 					if tick == agingTicks {
 						runtime.GC()
 						before = seriesRead(b, sig)
+					}
+					for family := 0; family < hotFamilies && tick == scrapeTicks; family++ { // so that their hour is cached
+						_, err := evaluate(b.Context(), onePiece{tail: h.tail}, hotName(family), h.now)
+						require.NoError(b, err)
 					}
 					if tick >= agingTicks-timedTicks && (budget > 0 && (!form.pair || tick%2 == 0) || tick%10 == 0) {
 						h.ask(anyOf(h.random, "rule", "rule", "rule", "token", "unique", "steps", "half"))

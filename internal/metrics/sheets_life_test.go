@@ -3,6 +3,7 @@ package metrics
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -134,6 +135,50 @@ func TestAnOddRowLeavesTheOthersOnTheirSheet(t *testing.T) {
 	require.Equal(t, [3]float64{98, 1, 1}, b.checked("sum(count_over_time(m[5m]))"))
 	b.rounds(26, 2)
 	require.Equal(t, [3]float64{100, 0, 0}, b.checked("sum(count_over_time(m[5m]))"))
+}
+
+func TestAMarkerOutsideTheSnapshotEndsNoRow(t *testing.T) {
+	b := newAskedBench(t, 3)
+	b.rounds(8, 4)
+	markers := scrape(b.now+interval, 0, 1)
+	markers[0].f = stale
+	b.Hide(b.write(markers))
+	require.Equal(t, [3]float64{3, 0, 0}, b.paths(func() { require.EqualValues(t, 3*8, b.valueNow("sum(count_over_time(m[5m]))")) }))
+}
+
+func TestASheetThatWasMadeBeforeTheWarmingGivesWayToItsPoints(t *testing.T) {
+	sig, sink := atEpoch(), new(signaltest.Sink)
+	require.NoError(t, sig.Flush(t.Context(), keys.All, writeOf(t, tenant, nil, scrape(epoch-2*minute, 0, 5)...).Chunks, sink))
+	piece := onePiece{tail: sig.NewTail(keys.All, sink.Blocks), blocks: sink.Blocks}
+	require.NoError(t, piece.tail.Add(0, writeOf(t, tenant, nil, scrape(epoch, 0, 5)...).Chunks))
+	for range 5 {
+		_, err := evaluate(t.Context(), piece, "sum(count_over_time(m[1m]))", epoch)
+		require.NoError(t, err)
+	}
+	require.NotZero(t, seriesRead(t, sig)["sheet"])
+	require.NoError(t, warm(t.Context(), piece.tail, sink.Blocks))
+	count, err := evaluate(t.Context(), piece, "sum(count_over_time(m[5m]))", epoch)
+	require.NoError(t, err)
+	require.EqualValues(t, 10, count)
+}
+
+func TestAFloodOfPointsInReverseIsLeftToThePlainPath(t *testing.T) {
+	t.Parallel()
+	b := newAskedBench(t, 100)
+	b.write(scrape(b.now, 0, b.series))
+	var flood []row
+	for ago := range int64(700) {
+		flood = append(flood, scrape(b.now-1-ago, 0, b.series)...)
+	}
+	for some := range slices.Chunk(flood, b.series) {
+		b.write(some)
+	}
+	var last [3]float64
+	for range 6 {
+		last = b.paths(func() { require.EqualValues(t, 100*701, b.valueNow("sum(count_over_time(m[5m]))")) })
+	}
+	require.NotZero(t, SheetsOf(b.sig).Bytes())
+	require.Equal(t, [3]float64{0, 0, 100}, last)
 }
 
 func TestOTLPAndPairsAreTakenFromSheetsAtOnce(t *testing.T) {

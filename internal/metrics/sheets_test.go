@@ -41,8 +41,9 @@ type twins struct {
 	gone []func(row) bool
 
 	targets []*target
-	waiting map[int64][]row // by the time from which they are sent
-	odds    int             // one scrape in so many is out of the ordinary in each way
+	waiting map[int64][]row    // by the time from which they are sent
+	earning map[string]float64 // series that were read only for that, by path
+	odds    int                // one scrape in so many is out of the ordinary in each way
 }
 
 type twinCommit struct {
@@ -63,13 +64,13 @@ type target struct {
 }
 
 func newTwins(t *testing.T, seed uint64) *twins {
-	w := &twins{T: t, dice: dice{rand.New(rand.NewPCG(seed, 60))}, now: epoch, waiting: map[int64][]row{}}
+	w := &twins{T: t, dice: dice{rand.New(rand.NewPCG(seed, 60))}, now: epoch, waiting: map[int64][]row{}, earning: map[string]float64{}}
 	for i := range w.signals {
 		w.signals[i] = newMetrics(hasher, func() int64 { return w.now })
 		w.tails[i] = w.signals[i].NewTail(keys.All, nil)
 	}
 	w.signals[1].sheets.Resize(0)
-	w.odds = oneOf(w.dice, 30, 300, 3000)
+	w.odds = oneOf(w.dice, 40, 300, 300, 3000)
 	return w
 }
 
@@ -79,6 +80,14 @@ func (w *twins) chance(one int) bool { return w.IntN(one) == 0 }
 func (w *twins) addTargets(form string, number int) {
 	set := labels.NewBuilder(labels.FromStrings("__name__", oneOf(w.dice, "a_total", "a_total", "a_total", "b"), "job", oneOf(w.dice, "api", "api", "api", "api", "db", ""),
 		"i", strconv.Itoa(number), "code", strconv.Itoa(number%3), "z", oneOf(w.dice, "", "x", "q\"\n")).WithoutEmpty())
+	switch w.IntN(w.odds) {
+	case 0:
+		set.Set("__type__", "counter")
+	case 1, 2: // more labels than a tail tells apart by number
+		for label := range 70 {
+			set.Set(fmt.Sprint("a", label), "v")
+		}
+	}
 	one := target{every: oneOf[int64](w.dice, interval, interval, interval, 5*second, 30*second), jitter: oneOf[int64](w.dice, 1, 1, 20, 600), pace: oneOf(w.dice, 0, 1, 0.25, 1000)}
 	one.zero = float64(w.now - oneOf[int64](w.dice, 0, minute, 1000*minute))
 	replicas := []string{""}
@@ -143,7 +152,11 @@ func (w *twins) scrape(t *target, form string) (ended bool) {
 		if form != "otlp" && w.chance(10) {
 			send(other, 0)
 		}
-	case 13:
+	case 13: // more than a row holds
+		for i := int64(0); i < 800 && w.odds > 1000; i++ {
+			send(row{labels: t.labels, t: r.t - 1 - i, f: r.f}, 0)
+		}
+	case 14:
 		ended = w.chance(2)
 	}
 	send(r, delay)
@@ -249,7 +262,7 @@ func (s twinScanner) Pieces(r keys.Range) (pieces []keys.Range) {
 }
 
 func (s twinScanner) Scan(ctx context.Context, r keys.Range, request []byte) (replies [][]byte, err error) {
-	view := signal.View{Tenant: tenant, Blocks: onePiece{blocks: s.blocks}.blocksIn, Deleted: s.deleted, Charge: s.Charge, Borrow: s.Charge, Uncached: true}
+	view := signal.View{Tenant: tenant, Blocks: onePiece{blocks: s.blocks}.blocksIn, Deleted: s.deleted, Charge: s.Charge, Borrow: s.Charge}
 	view.Visible = func(commit signal.Ref) bool {
 		if s.commits[commit].trimmed {
 			s.Errorf("asked about commit %d after it was trimmed", commit)
@@ -275,18 +288,31 @@ func (w *twins) draw() query.Query {
 		oneOf(w.dice, "", "", "", `code="1"`, `z=""`, `z=~"x|q.+",code!="2"`, `i=~"1.*"`, `i="3"`) + "}"
 	window := selector + oneOf(w.dice, "[5m]", "[5m]", "[1m]", "[20s]", "[3m] offset 1m", "[2m] offset -30s", fmt.Sprintf("[%dms]", 1+w.IntN(7*minute)))
 	input := oneOf(w.dice, "rate", "rate", "rate", "increase", "irate", "resets", "count_over_time", "sum_over_time", "avg_over_time", "max_over_time",
-		"min_over_time", "last_over_time", "changes", "present_over_time") + "(" + window + ")"
+		"min_over_time", "last_over_time", "changes", "present_over_time", "first_over_time") + "(" + window + ")"
 	input = oneOf(w.dice, input, input, input, input, selector, selector+" > 40", "2 * "+input, "quantile_over_time(0.75, "+window+")",
 		"abs(delta("+window+"))", "max_over_time(rate("+selector+"[1m])[2m:30s])")
-	grouping := oneOf(w.dice, "", "by (code)", "by (job, z)", "by (i)", "by (__name__, code)", "without (i)", "without (job, z)", "by (code, __replica__)")
+	grouping := oneOf(w.dice, "", "", "by (code)", "by (code)", "by (job, z)", "by (i)", "by (i)", "by (__name__, code)", "without (i)", "without (job, z)", "by (code, __replica__)")
 	q := query.Query{Text: fmt.Sprintf("%s %s (%s)", oneOf(w.dice, "sum", "sum", "avg", "count", "min", "max", "group"), grouping, input)}
 	q.Text = oneOf(w.dice, q.Text, q.Text, q.Text, q.Text, q.Text, q.Text, input)
 	q.End = w.now - oneOf(w.dice, 0, 0, 0, w.Int64N(minute), -w.Int64N(minute))
 	if q.Start = q.End; w.chance(3) {
 		q.Step = oneOf[int64](w.dice, interval, interval, 700, minute)
-		q.Start -= w.Int64N(4 * minute)
+		q.Start -= w.Int64N(oneOf[int64](w.dice, 40*second, 4*minute))
 	}
 	return q
+}
+
+// earn asks the first replica often enough for sheets.
+func (w *twins) earn() {
+	before := seriesRead(w, w.signals[0])
+	for range 4 {
+		for _, name := range []string{"a_total", "b"} {
+			_, _ = evaluate(w.Context(), twinScanner{w, w.tails[0], nil}, "count(last_over_time("+name+"[2m]))", w.now) // check compares errors too
+		}
+	}
+	for path, count := range seriesRead(w, w.signals[0]) {
+		w.earning[path] += count - before[path]
+	}
 }
 
 // check compares the replicas in a snapshot that lacks any of the commits which are not compacted.
@@ -349,21 +375,24 @@ func TestSheetsChangeNoAnswer(t *testing.T) {
 			for number := range count {
 				w.addTargets(form, number)
 			}
+			cold := 0 // rounds until the replicas warm
 			for end := w.now + 14*minute; w.now < end; {
 				w.pass(form, oneOf(w.dice, second, 5*second, 5*second, interval, w.Int64N(40*second)))
 				switch w.IntN(100) {
 				case 0:
 					w.restart()
-				case 1, 2:
+					cold = 4
+				case 1:
+					w.delete()
+				case 2:
+					w.tails[0].(signal.Warmer).Shed(t.Context())
+				case 3, 4, 5:
+					w.signals[0].sheets.Resize(oneOf(w.dice, 1<<30, 1<<30, w.Int64N(int64(count)*2000)))
+				}
+				if cold--; cold == 0 {
 					for _, tail := range w.tails {
 						require.NoError(t, warm(t.Context(), tail, w.blocks))
 					}
-				case 3:
-					w.delete()
-				case 4:
-					w.tails[0].(signal.Warmer).Shed(t.Context())
-				case 5, 6, 7:
-					w.signals[0].sheets.Resize(oneOf(w.dice, 1<<30, 1<<30, w.Int64N(int64(count)*2000)))
 				}
 				if w.chance(5) {
 					w.addTargets(form, count)
@@ -372,12 +401,15 @@ func TestSheetsChangeNoAnswer(t *testing.T) {
 				if w.chance(3) {
 					w.compact()
 				}
+				if w.now/minute%7 > 0 { // so the sheets are lost and earned again
+					w.earn()
+				}
 				for range w.IntN(askings) {
 					w.check(form != "pair" && w.chance(1+count/4))
 				}
 			}
 			for path, count := range seriesRead(t, w.signals[0]) {
-				read[path] += count
+				read[path] += count - w.earning[path]
 			}
 			require.Zero(t, seriesRead(t, w.signals[1])["sheet"])
 		})

@@ -12,7 +12,7 @@ import (
 	"pail/internal/signal"
 )
 
-// sheet is a decoded copy of the last minutes of a group, with a row for each slot. A rule reads it about twenty times
+// sheet is a decoded copy of the last minutes of a group, with a row for each slot. A rule reads it about ten times
 // as fast as it reads runs and logs. It depends on no expression and on no snapshot.
 //
 //  1. A family earns sheets by being asked for more often than it is written (sheets.go).
@@ -52,6 +52,7 @@ type sheet struct {
 	strands []strand
 	classes []classes
 	counted int64 // bytes
+	effort  int   // that one filling or catching up has taken so far, in points of rows
 }
 
 // arrived is a point in an inbox.
@@ -88,6 +89,8 @@ const (
 	// maxRowPoints is enough for a sample every second, with a pair's margin.
 	maxRowPoints = 768
 	maxInbox     = 32 * groupSize
+	// maxEffort keeps the lock for some 30 ms at most, however many points come, and in whatever order.
+	maxEffort = 16 << 20
 	// maxOffset is 12 days, so that no sum of spacings overflows.
 	maxOffset = math.MaxInt32 / 2
 )
@@ -135,6 +138,7 @@ func (s *sheet) takeInbox() (inbox []arrived) {
 // catchUp empties the inbox, and reports whether the sheet can be used.
 func (s *sheet) catchUp(now int64) bool {
 	if inbox := s.takeInbox(); len(inbox) > 0 && !s.dropped.Load() {
+		s.effort = 0
 		for _, a := range inbox {
 			s.put(a, now)
 		}
@@ -200,7 +204,7 @@ func (s *sheet) put(a arrived, now int64) {
 	if a.T < s.from {
 		return
 	}
-	if !a.isFloat || a.T > s.from+maxOffset {
+	if !a.isFloat || a.T > s.from+maxOffset || s.effort > maxEffort {
 		s.lack(a.slot, a.T)
 		return
 	}
@@ -208,6 +212,7 @@ func (s *sheet) put(a arrived, now int64) {
 		s.rows = append(s.rows, make([]sheetRow, more)...)
 	}
 	row, at := &s.rows[a.slot], int32(a.T-s.from)
+	s.effort += int(row.count)
 	place := row.end()
 	for place > row.first && s.times[place-1] >= at {
 		place--
@@ -293,6 +298,7 @@ func (s *sheet) layOut(now int64) {
 		first = end + int32(row.room)
 	}
 	s.from, s.times, s.values = from, times, values
+	s.effort += size
 	s.live = slices.DeleteFunc(s.live, func(p livePoint) bool { return p.at < shift })
 	for i := range s.live {
 		s.live[i].at -= shift
