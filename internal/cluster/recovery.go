@@ -7,6 +7,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/cluster/placement"
+	"pail/internal/compact"
 	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
@@ -16,8 +17,9 @@ import (
 // A query node that has just started works in this order:
 //
 //  1. It loads the shards that nobody serves, since reads are waiting for them.
-//  2. Once every shard of the store is served, it flushes and merges as usual.
-//  3. Beside that it takes on its second replicas: one of each signal at a time, and none while it is starved of CPU.
+//  2. Once its own are served it flushes them. If it is starved of CPU it waits for the other nodes' too, which may share its cores.
+//  3. Once every shard is served and its own flushes have caught up, it merges. It also takes on its second replicas: one of
+//     each signal at a time, none whose flushes are late, and none while it is starved or its reads are waiting for a core.
 //
 // The later steps take several times the work of the first, and share the bucket, the links and often the cores with it.
 // A flush that memory or a new replica waits for is never put off.
@@ -32,11 +34,39 @@ type recovery struct {
 	whole atomic.Bool
 }
 
-// PutsOff reports whether this node should leave a shard's second replica, flush and merges for later.
-func (c *Cluster) PutsOff(kind signal.Kind, span keys.Range) bool {
-	roster := c.Catalog.Roster()
-	return !c.apart(roster) && c.recovery.putsOff(roster, c.Self.Node, kind, span, sched.From(c.life).Starved())
+// situation is what the order goes by.
+type situation struct {
+	roster *catalog.Roster
+	self   commit.NodeID
+	// late reports whether a shard's flushes are behind.
+	late               func(signal.Kind, keys.Range) bool
+	starved, readsWait bool
 }
+
+func (c *Cluster) situation() situation {
+	cp, scheduler := c.Catalog.Current(), sched.From(c.life)
+	return situation{
+		roster: c.Catalog.Roster(), self: c.Self.Node, starved: scheduler.Starved(), readsWait: scheduler.Queued(sched.ShortRead),
+		late: func(kind signal.Kind, span keys.Range) bool {
+			watermark, _ := cp.Watermarks(kind, span)
+			return compact.Late(cp.Epoch-watermark, c.CompactInterval)
+		},
+	}
+}
+
+// PutsOffFlushes reports whether this node should leave its flushes for later.
+func (c *Cluster) PutsOffFlushes(signal.Kind, keys.Range) bool {
+	return c.recovers() && c.recovery.putsOffFlushes(c.situation())
+}
+
+// PutsOff reports whether this node should leave a shard's second replica and merges for later.
+func (c *Cluster) PutsOff(kind signal.Kind, span keys.Range) bool {
+	return c.recovers() && c.recovery.putsOff(c.situation(), kind, span)
+}
+
+func (c *Cluster) recovers() bool { return c.recovery.lasts() && !c.apart(c.Catalog.Roster()) }
+
+func (r *recovery) lasts() bool { return !r.whole.Load() && time.Since(r.began) <= placement.AbsentFor }
 
 // observe ends the recovery if a roster has this node serving, and every shard served and not loading.
 func (r *recovery) observe(roster *catalog.Roster, self commit.NodeID) {
@@ -48,27 +78,47 @@ func (r *recovery) observe(roster *catalog.Roster, self commit.NodeID) {
 	r.whole.Store(serves && !slices.ContainsFunc(shards, func(s catalog.Replicas) bool { return len(s.Serving) == 0 || len(s.Loading) > 0 }))
 }
 
-func (r *recovery) putsOff(roster *catalog.Roster, self commit.NodeID, kind signal.Kind, span keys.Range, starved bool) bool {
-	if r.whole.Load() || time.Since(r.began) > placement.AbsentFor {
-		return false
-	}
-	var someUnserved, serves bool
-	for _, shards := range roster.Shards {
+// firstLoads reports whether any node is still at the first step, and whether this one is.
+func (r *recovery) firstLoads(now situation) (some, own bool) {
+	var serves bool
+	for _, shards := range now.roster.Shards {
 		for _, s := range shards {
-			someUnserved = someUnserved || len(s.Serving) == 0
-			serves = serves || slices.Contains(s.Serving, self)
+			some = some || len(s.Serving) == 0
+			own = own || len(s.Serving) == 0 && slices.Contains(s.Loading, now.self)
+			serves = serves || slices.Contains(s.Serving, now.self)
 		}
 	}
-	if serves && !someUnserved {
+	if serves && !some {
 		r.served.Store(true)
 	}
-	if someUnserved && !r.served.Load() {
+	if r.served.Load() {
+		return false, false
+	}
+	return some, own
+}
+
+func (r *recovery) putsOffFlushes(now situation) bool {
+	some, own := r.firstLoads(now)
+	return own || some && now.starved
+}
+
+func (r *recovery) putsOff(now situation, kind signal.Kind, span keys.Range) bool {
+	if some, _ := r.firstLoads(now); some || now.late(kind, span) {
 		return true
 	}
-	isSecond := func(s catalog.Replicas) bool { return len(s.Serving) > 0 && slices.Contains(s.Loading, self) }
-	if !isSecond(roster.Replicas(kind, span)) {
+	for k, shards := range now.roster.Shards {
+		for _, s := range shards {
+			if slices.Contains(s.Serving, now.self) && now.late(signal.Kind(k), s.Keys) {
+				return true
+			}
+		}
+	}
+	isSecond := func(s catalog.Replicas) bool { return len(s.Serving) > 0 && slices.Contains(s.Loading, now.self) }
+	asked := now.roster.Replicas(kind, span)
+	if !isSecond(asked) {
 		return false
 	}
-	first := roster.Shards[kind][slices.IndexFunc(roster.Shards[kind], isSecond)]
-	return starved || !first.Keys.Contains(span.Lo)
+	return now.starved || now.readsWait || slices.ContainsFunc(now.roster.Shards[kind], func(s catalog.Replicas) bool {
+		return s.Keys.Lo < asked.Keys.Lo && isSecond(s) && !now.late(kind, s.Keys)
+	})
 }

@@ -26,10 +26,10 @@ func TestANewQueryNodeWaitsUntilAllIsServedAndThenTakesOneSecondReplicaAtATime(t
 			}
 		}
 		r := &recovery{began: time.Now()}
-		starved := false
+		now := situation{roster: roster, self: self, late: func(signal.Kind, keys.Range) bool { return false }}
 		free := func() (places []int) {
 			for i, s := range shards {
-				if !r.putsOff(roster, self, signal.Logs, s.Keys, starved) {
+				if !r.lasts() || !r.putsOff(now, signal.Logs, s.Keys) {
 					places = append(places, i)
 				}
 			}
@@ -47,9 +47,16 @@ func TestANewQueryNodeWaitsUntilAllIsServedAndThenTakesOneSecondReplicaAtATime(t
 		require.Equal(t, []int{0, 1, 2}, free())
 		hold(2, 4, []commit.NodeID{other, self}, nil)
 		require.Equal(t, []int{0, 1, 2, 3, 4}, free())
-		starved = true
-		require.Equal(t, []int{0, 1, 2, 3}, free(), "its own shards are still flushed")
-		starved = false
+		for _, busy := range []*bool{&now.starved, &now.readsWait} {
+			*busy = true
+			require.Equal(t, []int{0, 1, 2, 3}, free(), "its own shards are still merged")
+			*busy = false
+		}
+		for late, want := range map[uint64][]int{4: {0, 1, 2, 3, 5}, 0: nil} {
+			now.late = func(_ signal.Kind, span keys.Range) bool { return span.Lo == late }
+			require.Equal(t, want, free(), "nothing begins beside a flush that is late")
+		}
+		now.late = func(signal.Kind, keys.Range) bool { return false }
 
 		hold(39, 40, nil, []commit.NodeID{other, self})
 		require.Equal(t, []int{0, 1, 2, 3, 4, 39}, free(), "a shard that falls behind stops no other")
@@ -73,5 +80,19 @@ func TestANodeThatHasSeenEveryShardWholePutsNothingOff(t *testing.T) {
 		roster.Shards[signal.Logs][i].Serving = []commit.NodeID{other}
 		roster.Shards[signal.Logs][i].Loading = []commit.NodeID{self}
 	}
-	require.False(t, r.putsOff(roster, self, signal.Logs, keys.One(39), false), "it may be a part of a hot shard")
+	require.False(t, r.lasts(), "it may be a part of a hot shard")
+}
+
+func TestANewQueryNodeFlushesOnceItsOwnShardsAreServed(t *testing.T) {
+	const self, other commit.NodeID = 1, 2
+	roster := new(catalog.Roster)
+	roster.Shards[signal.Logs] = []catalog.Replicas{{Keys: keys.One(0), Loading: []commit.NodeID{self}}, {Keys: keys.One(1), Loading: []commit.NodeID{other}}}
+	r := &recovery{began: time.Now()}
+	now := situation{roster: roster, self: self}
+	require.True(t, r.putsOffFlushes(now))
+
+	roster.Shards[signal.Logs][0] = catalog.Replicas{Keys: keys.One(0), Serving: []commit.NodeID{self}}
+	require.False(t, r.putsOffFlushes(now), "one slow node must not stop the flushes of all")
+	now.starved = true
+	require.True(t, r.putsOffFlushes(now), "the other may need the same cores")
 }

@@ -45,6 +45,9 @@ func (f *Fallback) Swamped(cp *catalog.Checkpoint, watermark uint64) bool {
 	return false
 }
 
+// farBehind is how long a shard has gone unflushed once both its replicas have had their turns.
+func (f *Fallback) farBehind() time.Duration { return f.Interval*3/2 + 2*standbyDelay(f.Interval) }
+
 // Drain is a query node's Run.
 func (f *Fallback) Drain(ctx context.Context) {
 	ctx = bucket.WithLimit(ctx, bucket.JobLimit)

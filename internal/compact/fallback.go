@@ -24,8 +24,8 @@ type Batch interface {
 	Release()
 }
 
-// Fallback is an ingester's part in compaction. It flushes and merges the shards that no query node holds,
-// and flushes those that are far behind. So while query nodes are away no backlog forms, and they return to tails of the usual length.
+// Fallback is an ingester's part in compaction. It flushes and merges the shards that no query node holds.
+// So while query nodes are away no backlog forms, and they return to tails of the usual length.
 //
 //  1. A few fit ingesters each have a share of the shards, which all compute from the roster (shareOf).
 //  2. Once in each interval, at a moment of its own, each looks for shards of its share that are due.
@@ -95,7 +95,7 @@ func (f *Fallback) Merges(kind signal.Kind, s catalog.Shard) bool {
 // Those of metrics go on, since they are cheap and shorten the query nodes' return.
 func (f *Fallback) Defers(m Merge) bool {
 	cp := f.Catalog.Current()
-	return m.Kind != signal.Metrics && late(cp.Epoch-cp.LowWatermark(), f.Interval)
+	return m.Kind != signal.Metrics && Late(cp.Epoch-cp.LowWatermark(), f.Interval)
 }
 
 // merge makes one pass, once the checkpoint shows what became of the last, and then closes done.
@@ -124,20 +124,13 @@ func (f *Fallback) due(cp *catalog.Checkpoint) (chains []*chain) {
 	for kind := range signal.Kinds {
 		for _, s := range cp.Shards[kind] {
 			id := shardID{kind, s.Keys}
-			patience := f.Interval / 2
-			if f.held(id) {
-				patience = f.farBehind()
-			}
-			if time.Duration(cp.Epoch-s.Watermark)*CheckpointInterval > patience && mine.has(cp, id) {
+			if !f.held(id) && time.Duration(cp.Epoch-s.Watermark)*CheckpointInterval > f.Interval/2 && mine.has(cp, id) {
 				chains = append(chains, &chain{id, []uint64{s.Watermark}})
 			}
 		}
 	}
 	return chains
 }
-
-// farBehind is how long a shard has gone unflushed once both its replicas have had their turns.
-func (f *Fallback) farBehind() time.Duration { return f.Interval*3/2 + 2*standbyDelay(f.Interval) }
 
 // held reports whether some query node serves a shard, or is loading it.
 func (f *Fallback) held(id shardID) bool {
@@ -180,11 +173,11 @@ func (f *Fallback) turn(ctx context.Context, due func(*catalog.Checkpoint) []*ch
 	return failures
 }
 
-var errOvertaken = errors.New("another node has changed the shard")
+var errOvertaken = errors.New("another node has changed or taken the shard")
 
 // extend proposes all that a batch has of one shard. The batch was read by the checkpoint began.
 func (f *Fallback) extend(ctx context.Context, began *catalog.Checkpoint, c *chain, batch Epochs) error {
-	if f.held(c.shardID) {
+	if f.draining {
 		batch = withoutHoles{batch}
 	}
 	for c.next() < began.Epoch && f.awaitSpareCPU(ctx, c.kind) {
@@ -195,8 +188,11 @@ func (f *Fallback) extend(ctx context.Context, began *catalog.Checkpoint, c *cha
 		if s := cp.ShardsIn(c.kind, c.keys)[0]; s.Keys != c.keys || !slices.Contains(c.starts, s.Watermark) || cp.Rebuilt != began.Rebuilt {
 			return errOvertaken
 		}
+		if !f.draining && f.held(c.shardID) {
+			return errOvertaken
+		}
 		pace := ctx
-		if !late(cp.Epoch-c.next(), f.Interval) || sched.From(ctx).Starved() {
+		if !Late(cp.Epoch-c.next(), f.Interval) || sched.From(ctx).Starved() {
 			pace = sched.Unhurried(ctx)
 		}
 		to, err := f.Proposer.proposeFlush(pace, batch, c.shardID, c.next(), f.MaxBytes)
@@ -224,7 +220,7 @@ func (w withoutHoles) Finished(ctx context.Context, kind signal.Kind, r keys.Ran
 	return to, nil, err
 }
 
-// awaitSpareCPU waits while this node is starved, and reports whether ctx is still live. Other processes
+// awaitSpareCPU waits while this node is starved or its writes wait for a core, and reports whether ctx is still live. Other processes
 // then have its cores, and the scheduler cannot make this work give way to their writes.
 //
 // Those may be ingesters that flush metrics. A backlog of those would keep the rules waiting on the query nodes' return.
@@ -232,7 +228,7 @@ func (w withoutHoles) Finished(ctx context.Context, kind signal.Kind, r keys.Ran
 func (f *Fallback) awaitSpareCPU(ctx context.Context, kind signal.Kind) bool {
 	var starved time.Time
 	for !f.draining { // reads wait for a drain, and a query node may be starved for good
-		if sched.From(ctx).Starved() {
+		if s := sched.From(ctx); s.Starved() || s.Queued(sched.Fresh) {
 			starved = time.Now()
 		} else if kind == signal.Metrics || time.Since(starved) > 2*f.Interval || !f.unheldMetricsAreLate() {
 			break
@@ -247,6 +243,6 @@ func (f *Fallback) awaitSpareCPU(ctx context.Context, kind signal.Kind) bool {
 func (f *Fallback) unheldMetricsAreLate() bool {
 	cp := f.Catalog.Current()
 	return slices.ContainsFunc(cp.Shards[signal.Metrics], func(s catalog.Shard) bool {
-		return late(cp.Epoch-s.Watermark, f.Interval) && !f.held(shardID{signal.Metrics, s.Keys})
+		return Late(cp.Epoch-s.Watermark, f.Interval) && !f.held(shardID{signal.Metrics, s.Keys})
 	})
 }

@@ -111,15 +111,17 @@ func TestAnIngesterFlushesAndMergesTheShardsThatNobodyHolds(t *testing.T) {
 	})
 }
 
-func TestAnIngesterFlushesAShardThatIsHeldOnlyOnceItIsBehindAndNeverMergesIt(t *testing.T) {
+func TestAnIngesterLeavesAShardThatIsHeldToItsHolders(t *testing.T) {
 	for name, holders := range map[string]catalog.Replicas{"served": served, "loading": {Loading: []commit.NodeID{querierID}}} {
 		t.Run(name, func(t *testing.T) {
 			withIngester(t, func(t *testing.T, in *ingester) {
 				in.place(holders)
-				in.run(3 * flushInterval)
-				require.Empty(t, in.Keys(block.Folder), "the replicas have yet to have their turns")
-				require.LessOrEqual(t, in.run(20*time.Minute), 130*time.Second)
-				require.False(t, in.merged())
+				in.run(20 * time.Minute)
+				require.Empty(t, in.Keys(block.Folder))
+
+				in.place(catalog.Replicas{})
+				in.run(time.Minute)
+				require.LessOrEqual(t, in.run(time.Minute), flushInterval*3/2)
 				require.Equal(t, in.written, in.leader.Rows())
 			})
 		})
@@ -178,6 +180,19 @@ func TestAnIngesterMakesNoFlushAgainThatHasNoVerdict(t *testing.T) {
 		in.Refresh()
 		time.Sleep(time.Hour)
 		require.Len(t, in.Keys(block.Folder), 1)
+	})
+}
+
+func TestAnIngesterWritesNoBlockOfAShardThatAQueryNodeHasTakenSinceItsRead(t *testing.T) {
+	withIngester(t, func(t *testing.T, in *ingester) {
+		reading := in.HoldGets(segment.Folder)
+		writeEpochs(in.leader, 20)
+		in.Refresh()
+		reading.Reached()
+		in.place(served)
+		reading.Release()
+		time.Sleep(flushInterval)
+		require.Empty(t, in.Keys(block.Folder))
 	})
 }
 

@@ -176,14 +176,14 @@ func nextMoment(after time.Time, interval time.Duration, phase float64) time.Tim
 // standbyDelay is how much longer each of a shard's flushers waits than the one before it.
 func standbyDelay(interval time.Duration) time.Duration { return interval/2 + verdictWait }
 
-// late reports whether so many unflushed epochs are more than a shard has while its flushes keep up.
-func late(epochs uint64, interval time.Duration) bool {
+// Late reports whether so many unflushed epochs are more than a shard has while its flushes keep up.
+func Late(epochs uint64, interval time.Duration) bool {
 	return time.Duration(epochs)*CheckpointInterval > interval*3/2+verdictWait
 }
 
 // behind reports whether a flush of the epochs after from has reason to take more than one core.
 func (f *Flusher) behind(kind signal.Kind, from uint64) bool {
-	return f.Tails.Short(kind) || late(f.Catalog.Current().Epoch-from, f.Interval)
+	return f.Tails.Short(kind) || Late(f.Catalog.Current().Epoch-from, f.Interval)
 }
 
 // flush proposes the finished epochs after from, and returns when it is worth looking at the shard again.

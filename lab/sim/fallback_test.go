@@ -89,15 +89,24 @@ func TestNoBacklogFormsWhileEveryQueryNodeIsAway(t *testing.T) {
 	})
 }
 
-func TestIngestersFlushForQueryNodesThatServeAndCannotFlush(t *testing.T) {
+func TestIngestersFlushForAQueryNodeThatCannotFlushOnlyOnceItIsGone(t *testing.T) {
 	play(t, func(s *stage) {
 		writer, reader := s.start(usual(ingester)), s.start(usual(querier))
 		s.Obstruct(Refuse, requests(reader, "put", block.Folder))
+		byWriter := s.count(requests(writer, "put", block.Folder))
 		stop := s.flow([]*Host{writer}, time.Second)
+		var tokens []string
 		for slot := range 5 {
-			require.Less(s.t, s.longestBacklog(2*time.Minute), uint64(75))
-			s.sees(reader, slot+1, check.Default, s.write(writer, slot)...)
+			time.Sleep(2 * time.Minute)
+			tokens = s.write(writer, slot)
+			s.sees(reader, slot+1, check.Default, tokens...)
 		}
+		require.Zero(s.t, byWriter.Load())
+
+		reader.Kill()
+		time.Sleep(time.Minute)
+		require.Less(s.t, s.longestBacklog(time.Minute), uint64(30))
+		s.sees(s.start(usual(querier)), 5, check.Default, tokens...)
 		stop()
 	})
 }
