@@ -17,7 +17,7 @@ In calm the ingesters took 1.0 cores and the query nodes 1.5. The store was a mi
 ## What was built
 
 1. **A flush is a job without state** (`shard/flush.go`). It takes keys and epochs, and reads from the bucket what memory does not have.
-2. **Ingesters run it** for the shards that nobody holds, or that are 95 s behind, and merge those that nobody holds (`compact/fallback.go`). Each has a run of neighbouring shards, and reads each commit once for all of them.
+2. **Ingesters run it** for the shards that nobody holds, and merge those (`compact/fallback.go`). Each has a run of neighbouring shards, and reads each commit once for all of them.
 3. **A new query node works in one order** (`cluster/recovery.go`): the shards that nobody serves, then flushes, and then second replicas. At first an eighth of the shards had their turn at a time, which [lost](#the-pace-of-a-return).
 4. **A replica that serves no longer waits for one that loads** beside it.
 5. **Ingesters merge metrics eagerly,** so that a new replica has few blocks to warm from.
@@ -85,7 +85,14 @@ The token reads that took 9 s for 100 s after the return were not reproduced, he
 ## The pace of a return
 
 An eighth of the shards at a time was chosen where twelve nodes share three cores. On separate machines it only left them idle. With 16 query nodes the worst backlog grew from 17 to 57 epochs while 45% of the CPU was free, and the ingesters stepped in.
-In the whole fleet's cold start a shard went unflushed for 105 s. Now flushes wait only until every shard is served. Each node takes one second replica of each signal at a time, and none while it is starved.
+In the whole fleet's cold start a shard went unflushed for 105 s. So flushes came to wait only until every shard was served, and each node took one second replica of each signal at a time.
+
+**That failed on the whole fleet,** on hosts with 15 to 25% of their time stolen. All query nodes were replaced, and 25 s later all but two shards were served. Those two took 55 s, on a node with 57% stolen, and meanwhile nobody flushed.
+Then everything began at once, with 57 epochs behind. Second replicas gave up waiting for flushes of two minutes, and loaded those tails at 500 MB/s. Ingesters stepped in while they were refusing writes. The rules' p99 went back to 13 to 22 s, and had not recovered after 85 s.
+
+Now a node flushes as soon as its own shards are served, unless it is starved. Merges and second replicas wait until its flushes, and their shard's, have caught up.
+Ingesters leave a shard that is held to its holders, however far behind it is. So a query node that serves and cannot put blocks stops its shards' flushes again, if the other replica cannot either. **This has not run on the fleet.**
+Flushes and warming still have a quarter of a node's cores however many reads wait.
 
 In that cold start, the new owners of a hot shard's parts also waited for a flush by a node that was full. A replica that is refusing scans now declines to be waited for, and the wait for one flush ends after 12 s in place of 30. Neither was measured by itself.
 
@@ -174,7 +181,7 @@ Then warming was left. A flushed block of metrics has a row for each series, wit
 
 - **Metrics flushed every two minutes** would leave fewer blocks too. But the tail to load would be three times as long, with all signals' bytes in it. Not run.
 - **The tails of metrics first.** Nine tenths of the work of adding commits is for metrics already, and a second pass over the commits would cost more than the rest. Not run.
-- **Handing a shard that is behind over to an ingester.** One small ingester would then hold up many large query nodes for good. So they race, and the ingester gives way when the watermark moves.
+- **Handing a shard that is behind over to an ingester.** One small ingester would then hold up many large query nodes for good. So they raced, and now ingesters keep out.
 - **Putting flushes off until every shard is served, however long.** One replica that could not warm then stopped all flushes, and a test of the hazards failed. They wait three intervals at most.
 
 ## Timers
@@ -185,7 +192,7 @@ Nine came: four ingesters for each flusher; two, three and five intervals for wo
 
 ## What is left
 
-- The reading by sections and the drain have not run on the whole fleet, or on an aged store. There the old hour is warmed at the same rank as other shards' newest minutes.
+- The drain has not run on the whole fleet, and nothing here on an aged store. There the old hour is warmed at the same rank as other shards' newest minutes.
 - A long backlog of metrics loads slowly where commits are small. One call for many commits would mend much of that.
 - If no block can be written, or a chunk panics, a swamped shard refuses reads for four minutes before it loads.
 - Shares go by the number of shards and not by their bytes. A store that has never had three query nodes has three shards, so only three ingesters can help.

@@ -51,6 +51,6 @@ The last row was not kept. Its first 30 s shared the cores with a compiler, but 
 **Second fix.** Ingesters now compact while the query nodes are away, so [no backlog forms](../no-backlog.md). On 21 nodes the rules were quick again 30 s after an outage of ten minutes.
 `TestNoBacklogFormsWhileEveryQueryNodeIsAway` in lab/sim shows it.
 
-**What is left.** The test below has not been run since. If the ingesters have no CPU to spare, a backlog still forms: a run of 30 minutes on full and partly stolen cores ended with 220 epochs, and had not recovered after three minutes.
+**What is left.** The test below has not been run since. If the ingesters have no CPU to spare, a backlog still forms. The query nodes now [drain it](../no-backlog.md#a-backlog-that-forms-all-the-same) and refuse no write for it, but slowly: with 399 epochs, on full and partly stolen cores, the rules were quick again after 330 s.
 
 **Test.** `PAIL_KNOWN_BUGS=fail go test -tags long -timeout 30m ./lab/check -run LongLossOfEveryQueryNode -nodes 20 -scale 0.005`.
