@@ -33,8 +33,10 @@ Not built: accepting whatever has arrived, which would queue seconds of rows beh
 With no fault, machines that lost 40% of their time to their hosts refused 28,000 writes as "short of CPU". Hardly any write had waited to be admitted there, so they were keeping up.
 Such a node took one write at a time and sent all the rest on. Up to half of a zone may do that, which doubles the load of the others just when CPU is short.
 
-Now it refuses a write only while others of that tenant wait at its door, so it sheds just its excess. One whose timers are over 100 ms late still sends on all but one, since every step of a write is late there.
-In the simulation, a starved ingester that keeps up refused 79% of 40 writes a second, and now refuses none.
+A change (23f623ba) had it refuse a write only while others of that tenant waited at its door, or its timers were over 100 ms late. In the simulation, a starved ingester that keeps up then refused none of 40 writes a second, from 79%.
+
+**That was undone.** [On the whole fleet](where-the-time-goes.md#with-sheets-and-each-loss-in-turn), two such machines then answered their writes with a p99 of 1.2 and 1.5 s, where the rest of their zones had 470 ms.
+A refusal had cost those clients a few milliseconds. And when a zone really was short, its starved machine carried only a fifteenth of the writes all the same.
 
 ## On real processes
 

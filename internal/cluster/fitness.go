@@ -53,10 +53,10 @@ func (c *Cluster) aloneCannotCommit() bool {
 	return from > 0 && newest >= from+missedCheckpoints
 }
 
-// Starved returns an error for a client's write that would be better off with another ingester: this one is too starved
-// for more of the tenant's writes, and at least half of its zone are fit. It still takes one write at a time, for a client that knows no other.
-func (c *Cluster) Starved(tenant string) error {
-	if s := sched.From(c.life); c.Writer == nil || s.Lateness() < shedAt || !s.TooStarvedToWrite(tenant) || c.Writer.Idle() {
+// Starved returns an error for a client's write that would be better off with another ingester: this one is starved,
+// and at least half of its zone are fit. It still takes one write at a time, for a client that knows no other.
+func (c *Cluster) Starved() error {
+	if s := sched.From(c.life); c.Writer == nil || s.Lateness() < shedAt || !s.Starved() || c.Writer.Idle() {
 		return nil
 	}
 	roster := c.Catalog.Roster()

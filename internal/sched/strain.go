@@ -90,15 +90,3 @@ func (s *Scheduler) Starved() bool {
 	s.starvation.look(s.now())
 	return s.starvation.lasts(s.now()) || s.Lateness() > patience
 }
-
-// TooStarvedToWrite reports whether the process is starved, and one more write of a tenant would suffer for it: others already
-// wait to be admitted, or each of its steps would be late. A starved process may well keep up, and its writes would starve another.
-func (s *Scheduler) TooStarvedToWrite(tenant string) bool {
-	if !s.Starved() {
-		return false
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c := s.door(doorKey{priority: Fresh}).callers[tenant]
-	return c != nil && len(c.waiting) > 0 || s.Lateness() > patience
-}

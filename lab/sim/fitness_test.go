@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -285,39 +284,6 @@ func TestASlowNodeHasAnotherAnswerItsClientsUnlessNoneCan(t *testing.T) {
 		s.Obstruct(Refuse, from(readCall))
 		s.sees(slow, 2, check.Default, s.write(z.ingesters[0], 1)...)
 		require.Positive(s.t, scans.Load())
-	})
-}
-
-// The machine's threads wait five times as long as they run, as where a hypervisor takes half of the time.
-func TestAStarvedIngesterSendsOnOnlyTheWritesThatItCannotTake(t *testing.T) {
-	play(t, func(s *stage) {
-		s.zones(1, 4, 1)
-		began := time.Now()
-		spec := ingester
-		spec.ThreadTimes = func() (ran, waited time.Duration) { return time.Since(began) / 10, time.Since(began) * 2 / 3 }
-		starved := s.startIn(s.Hosts()[0].Zone, spec)
-		sentOn := func(late time.Duration) (share float64) {
-			const writes = 400
-			starved.SlowDown(late)
-			time.Sleep(3 * time.Second)
-			var refused atomic.Int64
-			var writing sync.WaitGroup
-			for range writes {
-				writing.Go(func() {
-					if reply, _ := readAsk(s, starved, "POST", "/v1/metrics", gauges(1, 1)); strings.Contains(reply.Body.String(), "short of CPU") {
-						refused.Add(1)
-					}
-				})
-				time.Sleep(25 * time.Millisecond)
-			}
-			writing.Wait()
-			return float64(refused.Load()) / writes
-		}
-		assert.Zero(s.t, sentOn(sluggish), "while it keeps up")
-		assert.Greater(s.t, sentOn(5*sluggish), 0.5, "while each step of a write is late")
-
-		defer s.Obstruct(Creep, requests(nil, "put", segment.Folder)).Lift()
-		assert.Positive(s.t, sentOn(sluggish), "while writes wait to be admitted")
 	})
 }
 
