@@ -266,6 +266,38 @@ func TestWhileAnHourIsLoadedOneScanReadsBlocksAndTheOthersWaitForIt(t *testing.T
 	}
 }
 
+// remembering counts what a cache would keep of a block.
+type remembering struct {
+	signal.Block
+	kept *atomic.Int64
+}
+
+func (r remembering) Remember(string, any, int64) { r.kept.Add(1) }
+
+func (r remembering) Read(ctx context.Context, spans ...signal.Span) ([][]byte, error) {
+	if !signal.IsReadOnce(ctx) {
+		r.kept.Add(1)
+	}
+	return r.Block.Read(ctx, spans...)
+}
+
+func TestAFirstGraphCachesNoPagesOfWhatIsAboutToBeLoaded(t *testing.T) {
+	blocks := flushEachMinute(t, 10, func(at int64) []row { return scrape(at, 0, 3) })
+	for _, loads := range []bool{true, false} {
+		tail := atEpoch().NewTail(keys.All, blocks)
+		require.NoError(t, warm(t.Context(), tail, blocks))
+		var kept atomic.Int64
+		piece := onePiece{tail: tail, blocks: append([]signal.Block{remembering{blocks[0], &kept}}, blocks[1:]...), warming: loads}
+		count, err := evaluate(t.Context(), piece, "sum(count_over_time(m[1h]))", epoch)
+		require.NoError(t, err)
+		assert.EqualValues(t, 30, count)
+		assert.Equal(t, loads, kept.Load() == 0)
+		kept.Store(0)
+		require.NoError(t, extend(t.Context(), tail, piece.blocks))
+		assert.Zero(t, kept.Load(), "nor does the loading")
+	}
+}
+
 func TestAListingOfEverythingWaitsForTheHourAndReadsNoBlock(t *testing.T) {
 	blocks := flushEachMinute(t, 10, func(at int64) []row { return scrapeOf(fmt.Sprint("m", at), at, 0, 3) })
 	synctest.Test(t, func(t *testing.T) {

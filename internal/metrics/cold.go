@@ -2,10 +2,12 @@ package metrics
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"pail/internal/base/round"
+	"pail/internal/signal"
 )
 
 // maxColdScans leaves room beside one tenant's scan, however long that takes.
@@ -13,6 +15,28 @@ const maxColdScans = 2
 
 // coldRest is how many times its own length a tenant's next such scan waits after one. Each may take every core.
 const coldRest = 3
+
+// passing is a block whose pages are not worth keeping. The tail is about to hold their rows in much less memory.
+type passing struct{ signal.Block }
+
+func (passing) Remember(string, any, int64) {}
+
+func (p passing) Read(ctx context.Context, spans ...signal.Span) ([][]byte, error) {
+	return p.Block.Read(signal.ReadOnce(ctx), spans...)
+}
+
+// readOnce returns a signal.View.Blocks in which those from some time on are passing.
+func readOnce(blocks func(minTime, maxTime int64) []signal.Block, from int64) func(minTime, maxTime int64) []signal.Block {
+	return func(minTime, maxTime int64) []signal.Block {
+		found := slices.Clone(blocks(minTime, maxTime))
+		for i, b := range found {
+			if b.Contents().MinTime >= from {
+				found[i] = passing{b}
+			}
+		}
+		return found
+	}
+}
 
 // coldScans limits the scans, of all tails, that read blocks which are about to be cached. A tenant may have one.
 type coldScans struct {

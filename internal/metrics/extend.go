@@ -43,7 +43,7 @@ func (s *shard) Extend(ctx context.Context, blocks func() []signal.Block) error 
 		if len(pending) == 0 {
 			return nil
 		}
-		return s.extend(ctx, pending, blocks())
+		return s.extend(signal.ReadOnce(ctx), pending, blocks())
 	})
 	if err != nil {
 		s.extension.ring()

@@ -27,6 +27,9 @@ func (s *shard) scan(ctx context.Context, v signal.View, f *series.Filter, work 
 			return err
 		}
 		defer done()
+		if s.warmth.loads(v.Tenant, f, awaited) {
+			v.Blocks = readOnce(v.Blocks, s.Horizon())
+		}
 		if pinned, from, err = s.pin(ctx, v, f); err != nil {
 			return err
 		}

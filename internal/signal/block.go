@@ -99,6 +99,16 @@ type Block interface {
 	Recall(name string) (value any, ok bool)
 }
 
+type readOnceKey struct{}
+
+// ReadOnce returns a context in which Block.Read adds nothing to a cache, because the caller keeps what it makes of the bytes.
+func ReadOnce(ctx context.Context) context.Context {
+	return context.WithValue(ctx, readOnceKey{}, true)
+}
+
+// IsReadOnce reports whether ReadOnce has made a context.
+func IsReadOnce(ctx context.Context) bool { return ctx.Value(readOnceKey{}) != nil }
+
 // BlockSink receives new blocks. Several may be open at once.
 type BlockSink interface {
 	NewBlock(ctx context.Context) BlockWriter

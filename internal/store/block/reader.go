@@ -33,12 +33,9 @@ func (r *reader) Size() int64 { return r.meta.Size }
 
 func (r *reader) Memo(ctx context.Context, memo string, load func(context.Context) (any, int64, error)) (any, error) {
 	return r.cache.obtain(ctx, name{r.meta.ID, memoPage, memo}, func(ctx context.Context) (any, int64, error) {
-		return load(context.WithValue(ctx, forMemo{}, true))
+		return load(signal.ReadOnce(ctx)) // the memo is kept in place of the pages that it is made from
 	})
 }
-
-// forMemo marks the context of a memo's load. The memo is kept in place of the pages that it is made from.
-type forMemo struct{}
 
 func (r *reader) Recall(memo string) (any, bool) { return r.cache.get(name{r.meta.ID, memoPage, memo}) }
 
@@ -262,7 +259,7 @@ func (g *gathering) fetchRun(ctx context.Context, run []*wanted, checksums *load
 		}
 		return nil
 	})
-	keep := g.cache.keepsPages && ctx.Value(forMemo{}) == nil
+	keep := g.cache.keepsPages && !signal.IsReadOnce(ctx)
 	for _, w := range run {
 		if err == nil && keep {
 			g.cache.set(g.name(w.page), bytes.Clone(w.data), pageSize) // or one page would hold the whole reply in memory
