@@ -1,11 +1,13 @@
 package metrics
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"sync"
@@ -216,7 +218,7 @@ func (s *dashboard) refresh(graphs []query.Query, memory int64) int64 {
 		q.Start = q.End - 20*minute
 		q.End += oneOf(s.dice, 0, 0, 0, q.Step/2)
 		lacks, rows := s.drawSnapshot()
-		byEngine := s.dice.IntN(8) == 0 && !(s.sourced && strings.Contains(q.Text, "c_total"))
+		byEngine := s.dice.IntN(8) == 0 && (!s.sourced || !strings.Contains(q.Text, "c_total"))
 		asking.Go(func() {
 			keeping := s.client(snapshot{lacks: lacks}, memory)
 			result := requireTheSameWithNothingKept(s.T, keeping, s.client(snapshot{uncached: true, lacks: lacks}, 0), q)
@@ -265,53 +267,62 @@ func TestARefreshedGraphIsTheOneThatIsComputedAnew(t *testing.T) {
 	require.Positive(t, warned)
 }
 
-// twoSendersLater writes one sender's counter for an hour, and then another's too. It asks for a graph after each scrape.
-func twoSendersLater(t *testing.T, text string, every int64, other func(own row, scrape int) (row, bool)) {
-	s := &dashboard{drawnStore: &drawnStore{bench: &bench{T: t, now: epoch - 60*minute}}}
+// warnsAsANewGraphWould sends each row when it is due, and asks for the last hour in between. It reports whether any answer has a warning.
+func warnsAsANewGraphWould(t *testing.T, text string, rows []row, every, until int64) (warned bool) {
+	s := &dashboard{drawnStore: &drawnStore{bench: &bench{T: t, now: epoch}}}
 	s.Store = signaltest.New(dashboardSignal{drawnSignal{newAt(&s.now), s.drawnStore}}, nil)
-	warned := false
-	for scrape := -int(60 * minute / every); s.now < epoch+70*minute; scrape++ {
-		own := row{labels: labels.FromStrings("__name__", "a_total"), t: s.now, f: float64(100_000 + 10*scrape)}
-		rows := []row{own}
-		if r, sent := other(own, scrape); sent && scrape >= 0 {
-			rows = append(rows, r)
-		}
-		s.commit(rows)
-		s.now += every
-		if scrape >= -3 {
-			q := query.Query{Text: text, Start: s.now - 60*minute, End: s.now, Step: 15 * second}
-			result := requireTheSameWithNothingKept(t, s.client(snapshot{}, 0), s.client(snapshot{uncached: true}, 0), q)
-			warned = warned || len(result.Warnings) > 0
-		}
+	slices.SortStableFunc(rows, func(a, b row) int { return cmp.Compare(a.t, b.t) })
+	for ; s.now < until; s.now += every {
+		due := sort.Search(len(rows), func(i int) bool { return rows[i].t > s.now })
+		s.commit(rows[:due])
+		rows = rows[due:]
+		q := query.Query{Text: text, Start: s.now - 60*minute, End: s.now, Step: 15 * second}
+		result := requireTheSameWithNothingKept(t, s.client(snapshot{}, 0), s.client(snapshot{uncached: true}, 0), q)
+		warned = warned || len(result.Warnings) > 0
 	}
-	require.True(t, warned)
+	return warned
+}
+
+// risingBetween returns the scrapes of a counter that stands at some value at the epoch.
+func risingBetween(from, to, every int64, value float64) (rows []row) {
+	for at := from; at < to; at += every {
+		rows = append(rows, row{labels: labels.FromStrings("__name__", "a_total"), t: at, f: value + float64((at-epoch)/second)})
+	}
+	return rows
 }
 
 func TestAKeptGraphWarnsOfSlowSendersThatTakeTurns(t *testing.T) {
+	const end = epoch + 70*minute
 	for _, text := range []string{"sum(rate(a_total[5m]))", "sum(a_total)"} {
 		for _, every := range []int64{30 * second, 2 * minute, 5 * minute} {
-			twoSendersLater(t, text, every, func(own row, _ int) (row, bool) {
-				return row{labels: own.labels, t: own.t + every/2, f: own.f - 90_000}, true
-			})
+			rows := slices.Concat(risingBetween(epoch-60*minute, end, every, 100_000), risingBetween(epoch+7*every/2, end, every, 10_000))
+			require.True(t, warnsAsANewGraphWould(t, text, rows, every, end))
 		}
 	}
 }
 
 func TestAKeptGraphWarnsOfTheLastSamplesOfASeriesThatLeavesIt(t *testing.T) {
-	s := &dashboard{drawnStore: &drawnStore{bench: &bench{T: t, now: epoch}}}
-	s.Store = signaltest.New(dashboardSignal{drawnSignal{newAt(&s.now), s.drawnStore}}, nil)
-	var rows []row
-	for _, at := range []int64{0, 15_000, 30_000, 45_000, 60_000, 75_000, 75_300, 90_000, 90_300} {
-		rows = append(rows, row{labels: labels.FromStrings("__name__", "b"), t: epoch - 55*minute + at, f: 1})
+	const last = epoch - 54*minute
+	rows := slices.Concat(risingBetween(last-2*minute, last+1, 15*second, 5000), risingBetween(last-14_700, last+301, 15*second, 5001))
+	require.True(t, warnsAsANewGraphWould(t, "sum(count_over_time(a_total[1m]))", rows, 15*second, epoch+8*minute))
+}
+
+func TestAKeptGraphWarnsOfAnySecondSenderWhenANewOneDoes(t *testing.T) {
+	t.Parallel()
+	warned := 0
+	for seed := range 10 * *keptSeeds {
+		d := dice{rand.New(rand.NewPCG(seed, 61))}
+		every := oneOf[int64](d, 15, 30, 60, 60, 120, 300) * second
+		joins := epoch + 3*every + oneOf(d, 300, every/10, every/3, every/2, every/2)
+		leaves := joins + every*(1+d.Int64N(12))
+		ends := oneOf(d, leaves, leaves+every, leaves+4*every)
+		rows := slices.Concat(risingBetween(epoch-60*minute, ends, every, 100_000), risingBetween(joins, leaves, oneOf(d, every, every, 2*every), oneOf[float64](d, 10_000, 99_000, 100_000, 200_000)))
+		text := oneOf(d, "sum(rate(a_total[1m]))", "sum(rate(a_total[10m]))", "sum(a_total)")
+		if warnsAsANewGraphWould(t, text, rows, oneOf(d, every, 2*every), ends+oneOf[int64](d, 2*every, 2*every, 62*minute)) {
+			warned++
+		}
 	}
-	s.commit(rows)
-	warned := false
-	for ; s.now < epoch+8*minute; s.now += 15 * second {
-		q := query.Query{Text: "sum(count_over_time(b[1m]))", Start: s.now - 59*minute, End: s.now, Step: 15 * second}
-		result := requireTheSameWithNothingKept(t, s.client(snapshot{}, 0), s.client(snapshot{uncached: true}, 0), q)
-		warned = warned || len(result.Warnings) > 0
-	}
-	require.True(t, warned)
+	require.Greater(t, warned, int(*keptSeeds))
 }
 
 func TestARefreshAfterLateRowsReadsNoFurtherBackThanASheetGoes(t *testing.T) {
