@@ -180,8 +180,10 @@ func AddExactly(a, b float64) (sum, lost float64) {
 	return sum, (a - (sum - fromB)) + (b - fromB)
 }
 
+// total takes at least one value.
 func total(values []float64) (sum, lost float64) {
-	for _, f := range values {
+	sum += values[0]
+	for _, f := range values[1:] {
 		var more float64
 		sum, more = AddExactly(sum, f)
 		lost += more

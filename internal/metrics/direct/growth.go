@@ -114,11 +114,23 @@ func (w *windows) spacing(i int) spacing {
 
 // fillFactors finds those for a counter that was not zero just before its window. With regular scrapes, each is the one before.
 func (g growth) fillFactors(w *windows, from, end int) {
+	for i := from; i < end; i++ {
+		if w.width < maxQuickMillis {
+			i += g.fillNearFactors(w, i, end)
+		}
+		if i < end && w.firsts[i] < w.lasts[i] {
+			w.factors[i] = g.factor(w.spacing(i), math.Inf(1))
+		}
+	}
+}
+
+// fillNearFactors does so up to the first window whose samples are far from an edge, and returns for how many. It calls nothing.
+func (g growth) fillNearFactors(w *windows, from, end int) int {
 	factors := w.factors[from:end]
 	firsts, lasts, times := w.firsts[from:][:len(factors)], w.lasts[from:][:len(factors)], w.times
 	step, width := w.stops.Step, w.width
 	stop := w.stop(from) - step
-	var known spacing
+	var knownSpan, knownAfter int64
 	var factor float64
 	for i := range factors {
 		stop += step
@@ -126,18 +138,19 @@ func (g growth) fillFactors(w *windows, from, end int) {
 		if last <= first {
 			continue
 		}
-		gaps, span, after := int64(last-first), times[last]-times[first], stop-times[last]
-		if (gaps^known.gaps)|(span^known.span)|(after^known.after) != 0 {
-			known = spacing{gaps, span, width - span - after, after}
-			if known.nearBothEdges() && width < maxQuickMillis { // as factor would, but without a call
-				length := quickSeconds(span)
-				factor = (length + quickSeconds(known.before) + quickSeconds(after)) / length / float64(g)
-			} else {
-				factor = g.factor(known, math.Inf(1))
-			}
+		span, after := times[last]-times[first], stop-times[last]
+		at := spacing{int64(last - first), span, width - span - after, after}
+		if !at.nearBothEdges() {
+			return i
+		}
+		if (span^knownSpan)|(after^knownAfter) != 0 {
+			length := quickSeconds(span)
+			factor = (length + quickSeconds(at.before) + quickSeconds(after)) / length / float64(g)
+			knownSpan, knownAfter = span, after
 		}
 		factors[i] = factor
 	}
+	return len(factors)
 }
 
 // nearBothEdges reports whether neither is more than a usual gap and a sixteenth away. PromQL allows a tenth.

@@ -112,14 +112,12 @@ func (c *Columns) noteValues(first, end int) {
 	if first > 0 && first < end {
 		before = values[first-1]
 	}
-	var falls bool
+	falls := traits&Rising == 0
 	for at := first; at < end; at++ {
 		f := values[at]
 		switch {
 		case isModest(f):
-			if !(f >= before) {
-				falls = true
-			}
+			falls = falls || !(f >= before)
 		case !isMarker(f):
 			falls = falls || at > 0 && !(f >= before)
 			traits &^= Modest
