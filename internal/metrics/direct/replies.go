@@ -65,11 +65,13 @@ func (a *aggregation) fromReplies(ctx context.Context, memory *account) (all tab
 	defer buffers.release()
 	err = part.read(w, head, func(r *wire.Reader, key []byte, first, end int) error {
 		cells, err := cellsOf(&all, key, first, end, memory)
-		if err := cmp.Or(err, resize(&scratch, 3*len(cells), valueBytes, buffers)); err != nil {
-			return err
+		if err == nil && len(scratch) < 3*len(cells) {
+			err = resize(&scratch, 3*len(cells), valueBytes, buffers)
 		}
-		joinCells(r, a.op, cells, scratch)
-		return nil
+		if err == nil {
+			joinCells(r, a.op, cells, scratch)
+		}
+		return err
 	})
 	if err == nil && part.Skipped > 0 {
 		copy(digests, part.held.settledDigests())
