@@ -161,6 +161,7 @@ func (n *Node) answerDelegated(ctx context.Context, request []byte) []byte {
 func (n *Node) Routes(stopping context.Context, registry *prometheus.Registry) *api.Server {
 	s := n.API()
 	registry.MustRegister(s.Collector(), inspect.Gauges{Checkpoint: n.catalog.Current, Roster: n.catalog.Roster})
+	registry.MustRegister(s.Collectors...)
 	s.Handle("GET /metrics", api.Monitor, promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP)
 	s.Handle("GET /api/v1/cluster", api.Monitor, n.overview())
 	n.handleActivity(s)

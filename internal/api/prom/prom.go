@@ -20,6 +20,7 @@ import (
 // Register adds the routes to s.
 func Register(s *api.Server) {
 	held := new(direct.Held)
+	s.Collectors = append(s.Collectors, held.Collectors()...)
 	s.HandleWrite("POST /api/v1/write", remoteWrite)
 	s.Handle("POST /api/v1/read", api.Read, func(w http.ResponseWriter, r *http.Request) { newCall(s, w, r).remoteRead() })
 	for path, serve := range map[string]func(*call) (any, error){

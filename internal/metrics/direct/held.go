@@ -6,7 +6,9 @@ import (
 	"math"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/zeebo/xxh3"
 
@@ -40,6 +42,19 @@ type Held struct {
 	byKey  map[heldKey]*list.Element
 	recent list.List // of *heldGraph, the last one joined first
 	bytes  int64
+	// These count the parts for which the pieces have sent all steps, the last ones, and the last ones in vain.
+	whole, short, again atomic.Int64
+}
+
+// Collectors returns the counters.
+func (h *Held) Collectors() (all []prometheus.Collector) {
+	for steps, count := range map[string]*atomic.Int64{"all": &h.whole, "last": &h.short, "last_then_all": &h.again} {
+		all = append(all, prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "pail_graphs_joined_total", ConstLabels: prometheus.Labels{"steps": steps},
+			Help: "Aggregations over time that this node has asked of several shards, by the steps that it asked for.",
+		}, func() float64 { return float64(count.Load()) }))
+	}
+	return all
 }
 
 type heldKey struct{ tenant, query string }
@@ -121,7 +136,11 @@ func (p *Part) Recall(held *Held, tenant string) {
 
 // Confirm reports whether the replies vouch for the skipped steps. If not, all steps must be asked for.
 func (p *Part) Confirm() bool {
+	held := p.held.from
 	if p.Skipped == 0 {
+		if held != nil {
+			held.whole.Add(1)
+		}
 		return true
 	}
 	var digest uint64
@@ -129,9 +148,12 @@ func (p *Part) Confirm() bool {
 		digest += wire.NewReader(reply).Fixed()
 	}
 	if digest != sumOf(p.held.settledDigests()) {
+		held.again.Add(1)
 		p.Skipped = 0
+		return false
 	}
-	return p.Skipped > 0
+	held.short.Add(1)
+	return true
 }
 
 func (r *recalled) settledDigests() []uint64 { return r.graph.digests[r.shift:][:r.settled] }
