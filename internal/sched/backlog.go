@@ -38,7 +38,7 @@ func (r Read) Accept(ctx context.Context, s *Scheduler, route Route) (context.Co
 	refusable := !r.Begun && !strings.HasSuffix(r.Payer, rulesSuffix)
 	sameKeys := func(t *Task) bool { return t.route.Signal == route.Signal && t.route.Keys.Overlaps(route.Keys) }
 	fullOfLong := refusable && s.strained(LongRead, r.Payer, maxStrain, sameKeys)
-	fullOfShort := refusable && (s.strained(ShortRead, r.Payer, 1, func(*Task) bool { return true }) || s.choked(r.Payer))
+	fullOfShort := refusable && s.strained(ShortRead, r.Payer, 1, func(*Task) bool { return true })
 	if r.Long && fullOfLong || !r.Long && fullOfShort {
 		return ctx, nil, ErrFull
 	}
@@ -62,13 +62,6 @@ func (r Read) Accept(ctx context.Context, s *Scheduler, route Route) (context.Co
 func (s *Scheduler) strained(p Priority, payer string, most float64, test func(*Task) bool) bool {
 	g := s.groups[groupKey{priority: p, tenant: payer}]
 	return g != nil && slices.ContainsFunc(g.waiting, func(w *worker) bool { return test(w.task) && w.task.strain() > most })
-}
-
-// choked reports whether a process that is mostly stopped holds many of a payer's short scans. They then wait
-// for threads, or for commits that the node has had no time to take, and the scheduler sees neither as strain.
-func (s *Scheduler) choked(payer string) bool {
-	g := s.groups[groupKey{priority: ShortRead, tenant: payer}]
-	return g != nil && g.tasks >= slowdown*s.cores && s.supply.mostlyStopped()
 }
 
 // AwaitRoom returns when a read whose scan was refused should ask again. It reports false if ctx ends first.

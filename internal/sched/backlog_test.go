@@ -97,19 +97,3 @@ func TestLongScansShutOutOnlyLongOnesOfTheirOwnKeys(t *testing.T) {
 		require.NoError(t, b.scan(Read{Payer: "a"}, Route{Signal: 1, Keys: keys.One(21)}, long))
 	})
 }
-
-func TestANodeThatIsMostlyStoppedHoldsFewScansThoughNoneWaitsForACore(t *testing.T) {
-	for stopped, want := range map[float64]int{0.1: 100, 0.8: 2 * slowdown} {
-		withBench(t, 2, func(b *bench) {
-			b.supply.stopped = func() float64 { return stopped }
-			held := 0
-			for range 100 {
-				if _, task, err := (Read{Payer: "a"}).Accept(b.ctx, b.Scheduler, Route{}); err == nil {
-					defer task.End()
-					held++
-				}
-			}
-			require.Equal(t, want, held)
-		})
-	}
-}
