@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"pail/internal/base/keys"
+	"pail/internal/cluster/placement"
 	"pail/internal/health"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
@@ -27,7 +28,7 @@ const rampUp = 10 * time.Second
 //     A part of a service of metrics has a new home for each scan: it may be all that its shard is asked, and both replicas cache it.
 //  2. A token read prefers the zone of the token's flusher, which has the commit first.
 //  3. A replica on a slow node is passed over for one that is fit.
-//  4. A replica that has over twice the scans of another under way is passed over.
+//  4. A replica that has over twice the scans of another under way is passed over. Those on a slow node count thrice.
 //
 // A new replica takes part in the first three for a share of the keys that grows with its age.
 type balancer struct {
@@ -73,6 +74,14 @@ type candidate struct {
 	scans int64
 }
 
+// dearness is about how many times as long as is usual a scan takes there.
+func (c candidate) dearness() int64 {
+	if c.slow {
+		return placement.SlowerBy
+	}
+	return 1
+}
+
 // order returns the replicas of a shard, the best first for a scan of r. near may be nil.
 func (b *balancer) order(shard shardID, replicas []catalog.Member, r keys.Range, near func(catalog.Member) bool) []commit.Writer {
 	candidates := b.weigh(shard, replicas, r, near)
@@ -85,7 +94,9 @@ func (b *balancer) order(shard shardID, replicas []catalog.Member, r keys.Range,
 	}
 	prefer(func(c candidate) bool { return c.ready && c.near && !candidates[0].near })
 	prefer(func(c candidate) bool { return c.ready && !c.slow && candidates[0].slow })
-	prefer(func(c candidate) bool { return 2*(c.scans+1) < candidates[0].scans })
+	prefer(func(c candidate) bool {
+		return 2*(c.scans+1)*c.dearness() < candidates[0].scans*candidates[0].dearness()
+	})
 	ordered := make([]commit.Writer, len(candidates))
 	for i, c := range candidates {
 		ordered[i] = c.Writer

@@ -111,3 +111,15 @@ func TestANewReplicaRelievesABusyOneAtOnce(t *testing.T) {
 		require.Empty(t, firstChoices(b, 1, replicasOn(1, 2), nil))
 	})
 }
+
+func TestASlowReplicaRelievesOnlyOneThatIsFarBusier(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := new(balancer)
+		both := replicasOn(1, 2)
+		both[1].SlowSince = 1
+		b.begin(1)(5)
+		require.Empty(t, firstChoices(b, 2, both, nil))
+		b.begin(1)(20)
+		require.Empty(t, firstChoices(b, 1, both, nil))
+	})
+}

@@ -6,10 +6,10 @@ import (
 )
 
 const (
-	// A node is slow when its timers are over tolerable late, and slowerBy times as late as is usual for its roles.
+	// A node is slow when its timers are over tolerable late, and SlowerBy times as late as is usual for its roles.
 	// So when all are overloaded none is slow, and no duty moves to a node that would do no better.
 	tolerable = 5 * time.Millisecond
-	slowerBy  = 3
+	SlowerBy  = 3
 	// SlowFor is the least time for which it stays so. It may seem fit only because it has been relieved.
 	SlowFor = 30 * time.Second
 	// Stalled is the lateness of a node that cannot be relied on to load, flush or scan a shard, such as one that has lost the bucket.
@@ -51,7 +51,7 @@ func (p *decision) judgeFitness() {
 		if p.hasDuty(n) && len(busy) > 1 {
 			usual = max(usual, lowerMedian(busy))
 		}
-		bar := min(max(tolerable, slowerBy*usual), Stalled/2)
+		bar := min(max(tolerable, SlowerBy*usual), Stalled/2)
 		switch {
 		case !was.Slow() && (n.Lateness > bar || n.weak() && usual <= tolerable):
 			n.SlowSince = p.Now.Unix()
