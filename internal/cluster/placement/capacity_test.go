@@ -83,3 +83,18 @@ func TestAWeakNodeIsRelievedThoughItIsLateOrBehindOrAnotherWasLost(t *testing.T)
 		require.LessOrEqual(t, len(w.places(w.nodes[0].Node)), usual/2, name)
 	}
 }
+
+func TestASlowNodeLeavesItsFlushesToOthersOnlyIfItLacksCapacity(t *testing.T) {
+	for capacity, flushes := range map[float64]bool{100: true, 4.5: false} {
+		w := newWorld(12, 3)
+		w.settle(t)
+		w.nodes[0].Capacity = capacity
+		w.nodes[0].Lateness = 10 * tolerable
+		w.round()
+		first := false
+		for _, s := range w.shards {
+			first = first || s.Serving[0] == w.nodes[0].Node
+		}
+		require.Equal(t, flushes, first)
+	}
+}

@@ -109,6 +109,9 @@ func (n *node) weakness() int { return int(1 / n.power) }
 
 func (n *node) weak() bool { return n.weakness() > 1 }
 
+// struggles reports whether a node is slow for want of capacity. Others may be slow only because of their last flush.
+func (n *node) struggles() bool { return n.Slow() && n.power < 1 }
+
 // measure takes the highest figures, since a replica that is new has yet to show what it costs.
 // A third replica must not hide what the shard would cost its two owners.
 func (s *placed) measure() {

@@ -130,3 +130,99 @@ func TestAnOwnerWithNothingToLoadRacesALoaderThatWarmsSeveralShards(t *testing.T
 		require.Equal(t, last, loading[0])
 	}
 }
+
+// unserve leaves a shard of metrics to its first owner, which has loaded some of it and gets no further.
+func (w *world) unserve(progress float64) (s catalog.Replicas, loader commit.NodeID) {
+	shard := &w.roster.Shards[signal.Metrics][3]
+	loader = shard.Owners[0]
+	shard.Serving, shard.Loading = nil, []commit.NodeID{loader}
+	w.progress = map[string]float64{fmt.Sprint(loader, signal.Metrics, shard.Keys): progress}
+	s = *shard
+	w.slow = func(_ commit.NodeID, r keys.Range) bool { return r == s.Keys }
+	return s, loader
+}
+
+func TestTheLastShardToLoadIsRacedByItsOtherOwner(t *testing.T) {
+	w := newWorld(12, 3)
+	w.heat()
+	w.settle(t)
+	s, _ := w.unserve(0.1)
+	w.run(3 * time.Second)
+	require.Equal(t, s.Owners, w.roster.Replicas(signal.Metrics, s.Keys).Loading)
+}
+
+func TestAFitNodeRacesTheSlowLoaderOfAShardWhoseOwnersAreSlow(t *testing.T) {
+	w := newWorld(12, 3)
+	w.settle(t)
+	s, loader := w.unserve(0.1)
+	for _, id := range s.Owners {
+		w.node(id).Lateness = 10 * tolerable
+	}
+	w.round()
+	loading := w.roster.Replicas(signal.Metrics, s.Keys).Loading
+	require.Len(t, loading, 2)
+	require.Equal(t, loader, loading[0])
+	require.NotContains(t, s.Owners, loading[1])
+
+	w.node(loading[1]).Lateness = 10 * tolerable
+	w.run(5 * time.Second)
+	require.Equal(t, loading, w.roster.Replicas(signal.Metrics, s.Keys).Loading, "its loading has made it slow")
+}
+
+func TestNoSlowNodeBeginsToLoadWhatNobodyServes(t *testing.T) {
+	w := newWorld(12, 3)
+	w.settle(t)
+	w.nodes = nil
+	w.round()
+	w.slow = func(commit.NodeID, keys.Range) bool { return true }
+	for i := range 12 {
+		w.add(fmt.Sprint(i % 3))
+	}
+	slow := &w.nodes[5]
+	slow.Lateness = 10 * tolerable
+	w.run(3 * time.Second)
+	for _, s := range w.shards {
+		require.Len(t, s.Loading, 1)
+		require.NotEqual(t, slow.Node, s.Loading[0])
+	}
+}
+
+func TestAfterALossOnlyTheShardsOfASlowOrFullSurvivorGetAnotherReplica(t *testing.T) {
+	for name, trouble := range map[string]func(*world, commit.NodeID){
+		"slow": func(w *world, id commit.NodeID) { w.node(id).Lateness = 10 * tolerable },
+		"full": func(w *world, id commit.NodeID) {
+			w.refused = func(n commit.NodeID, _ signal.Kind, _ keys.Range) float64 {
+				if n == id {
+					return 0.3
+				}
+				return 0
+			}
+		},
+	} {
+		w := newWorld(12, 3)
+		w.settle(t)
+		survivor := w.nodes[0].Node
+		w.nodes = slices.DeleteFunc(w.nodes, func(n Node) bool { return n.Zone == "1" })
+		require.Zero(t, w.round())
+		alone := 0
+		for _, s := range w.shards {
+			if slices.Equal(s.Serving, []commit.NodeID{survivor}) {
+				alone++
+			}
+		}
+		require.Positive(t, alone)
+		trouble(w, survivor)
+		require.Equal(t, alone, w.run(time.Minute), name)
+		for _, s := range w.shards {
+			require.NotEqual(t, []commit.NodeID{survivor}, s.Serving, name)
+		}
+
+		w.node(survivor).Lateness = 0
+		w.refused = nil
+		for range 4 {
+			w.add("1")
+		}
+		w.settle(t)
+		w.requireWhole(t)
+	}
+}

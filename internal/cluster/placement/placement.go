@@ -2,7 +2,7 @@
 // All of it is a pure function of the last roster, the checkpoint and what the nodes have reported.
 //
 // A failure moves nothing. An owner that is absent keeps its place for a while, and its replacement inherits that.
-// Meanwhile a shard that has a replica is left alone, and one that has none is loaded by one node.
+// Meanwhile a shard that has a replica on a fit node is left alone, and one that has none is loaded by one node.
 // Only while nothing is missing do shards split, or move to keep a service's parts apart and to even out what they cost.
 // A shard that takes far more than its share of the writes cannot wait for that: it is split, and its parts are dealt out, unless many shards are loading.
 package placement

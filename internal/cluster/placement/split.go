@@ -76,8 +76,11 @@ func (p *decision) manyLoad() bool {
 			loading++
 		}
 	}
-	return loading > max(len(p.shards)/8, loadsAtOnce)
+	return loading > p.few()
 }
+
+// few is a number of shards that can load without filling the links.
+func (p *decision) few() int { return max(len(p.shards)/8, loadsAtOnce) }
 
 // hot returns the load above which a signal's shard is split.
 func (p *decision) hot(kind signal.Kind) float64 { return max(hotShare*p.written[kind], slightLoad) }
