@@ -31,7 +31,7 @@ The simulation is `TestAHotServiceWithASlowOwnerSlowsOnlyItselfAndNotForLong`: a
 | The bound, and a third replica | **246 ms; 95 ms** | It needs the bound, whose refusals are its signal |
 | Placement by capacity | **1.1 s; 60 ms** | On real processes the slow node goes from five shards to one in 10 to 20 s |
 | A door for each run of shards | 25 s; 25 s | That service has one shard. In a test, another service of several shards no longer waits at all |
-| No hedge into a queue | 21 s; 21 s | No gain was seen. A full replica refuses a hedge anyway |
+| No hedge into a queue | 21 s; 21 s | No gain was seen, so it was removed. A full replica refuses a hedge anyway |
 | All | 155 to 292 ms; 60 ms | |
 
 Three were not timed by themselves. An older graph no longer replaces a kept one, and one scan serves all the parts that are still in one replica. Earlier trials had put those at a half of a panel's cost under retries, and a third of a scan's just after a split.
@@ -53,11 +53,79 @@ The rules' p99 in ms, as the median and the worst of the windows from 30 s after
 In the last run the worst 10 s before that were 610, 376 and 125 ms, and all 94,291 answers were right. But its slow node began with three shards where the one that gave up had six, and no shard was split.
 So it does not show that the last two rules prevent that collapse.
 
-**The target is not met,** for two reasons.
+Two things were left then. A sixth of the clients called the slow node itself, and to parse, fan out and join their queries took most of its 0.1 cores.
+And the run that gave up had all five other nodes at their ration, where clients that retry turn a small excess into a collapse. The next three sections are about those, and about starting under load.
 
-- A sixth of the clients call the slow node itself. To parse, fan out and join their queries takes most of its 0.1 cores, whatever shards it has. It would have to hand whole reads to another node, which was not built.
-- In the run that gave up, all five other nodes were at their ration from 90 s on, and the leader moved shards among them, which took up to 56 s to load. Nothing is moved to a full node now.
-  But when every node is full, clients that retry still turn a small excess into a collapse, as [before](the-door.md#four-times-the-load-on-twenty-nodes-that-share-a-core).
+## A slow node's own clients
+
+| Option | Why, or why not |
+|---|---|
+| Refuse them, as a starved ingester does | Grafana does not retry |
+| Redirect them | Behind a balancer, a client cannot reach another node |
+| **Pass the whole request to a fit node** | It costs the slow node one call. The reply is held whole, up to 1 MiB, so a failure of the other node is invisible, and a slow client holds no memory there |
+
+These runs have sheets, and minutes of 20 to 30 s. Their windows have 3 to 5 s, so a p99 is about the fourth slowest of a window. Before the event it is 40 to 360 ms. Each row is one run with a new secret.
+
+| The rules' p99, ms | The slow node's shards, at first and in the end | The other services' worst, in the first 30 s | Then: its services, median and worst | The others |
+|---|---|---|---|---|
+| No passing on, and no placement by capacity | 3, 3 | 4,102 | 1,774; 3,863 | 1,774; 4,000 |
+| With both, and a tenth of the cores stolen | **6**, 3 | 1,425 | 255; 1,439 | 157; 1,010 |
+| And a stopped node believes what it gets | 4, 1 | 971 | 196; 823 | 119; 684 |
+| The same | **6**, 2 | 1,567 | 240; 819 | 134; 654 |
+| And no bound on a stopped node's scans | 5, 2 | 1,819 | 96; 296 | 77; 273 |
+| And a slow node that lacks capacity does not flush | 5, 1 | 741 | 138; 1,328 | 145; 1,138 |
+| And its scans count thrice when a replica is chosen | 3, 1 | 610 | 187; 434 | 98; 260 |
+| The same | **6**, 2 | 1,078 | 168; 802 | 114; 767 |
+
+Nothing was given up, and no answer was wrong. So six shards no longer collapse it, and the scenario still overloads a node that gets no help. **The target of 250 ms in every window is not met,** though the medians are about there.
+The runs differ more than the last five changes do, so the rows do not show what each of those gains. With one or two shards the slow node still uses 0.07 to 0.1 of its 0.1 cores.
+
+## When every node is full
+
+`TestLargeWhenEveryNodeIsFullReadsGoOnAtCapacityThoughClientsRetry` offers six nodes 1.5 times what they can do for 40 s, in reads of 30 ms. They answer 88% of that capacity throughout, with or without the bound on scans.
+The clients that wait keep the nodes full for 30 s after the excess has ended, which is when the last gives up. The test found refusals that took 5.5 s: a read that failed its trial waited at the door twice.
+
+**Cheap reads still collapse.** The six rationed nodes answered about 630 reads a second, of 1.5 ms each, and were offered 1.3 times that for 35 s, and then half of it. This was before sheets, so the reads also grew dearer as their windows filled.
+
+| Answered a second, in each 5 s | During the excess | After it |
+|---|---|---|
+| As it was | 591, 516, 601, 505, 366, 270, 215 | 58 to 107 |
+| Full shards are asked ever less often | 546, 611, 491, 381, 242, 91, 41 | 45 to 71 |
+| And refusals get a 16th of the CPU, beyond which reads wait longer | 414, 304, 319, 282, 191, 224, 151, with a sixth of the cores stolen | 16 to 75 |
+| That, without the bound on a stopped node's scans | 619, 531, 578, 559, 470, 332, 293 | not run |
+
+The cause is arithmetic. A refusal comes within 3 s, so a client that tries for 30 s makes nine attempts. Each takes about 0.25 ms, of which Go's HTTP server has a third. Nine of them cost more than the answer,
+so once most reads fail, their attempts alone fill the nodes until the clients give up. Even refusals of 0.15 ms would. Only later refusals lower the number of attempts. That was the last two rows: it slowed the fall and did not stop it,
+since clients then timed out and connected anew, and it breaks the promise of 3 s. It was not kept. The whole fleet is far from this: nine attempts at each of its reads would take 4 of its 190 cores.
+
+## Starting under load
+
+`TestLargeANewStoreCarriesAServiceOfFiveNodesWithinFifteenSeconds` starts the load on 24 idle nodes, with a service that needs 1.6 cores to be added to one tail. "Recovered" is the second from which every p99 of the rules is under 1 s.
+
+| Build | Recovered, s, with several secrets |
+|---|---|
+| As it was | about 25 and 35 |
+| The commits that a replica has stand for those that it lacks | about 23, and 14 |
+| And the next two mends below, and a measure is repeated until its commits have come | 12, 13, 16, 17 |
+| That, after sheets and the new way of loading | 13, 13, 15, 19, and about 22 |
+| And a shard that is loading is split only at twice its bound. Not kept | 10, 13, 16, and about 25 |
+| Or none is split under twice its bound in a store's first five epochs. Not kept | 14, 15, 15, 18 |
+
+- **The hotter a shard was, the less hot it seemed.** Its replicas measured only the commits that they had added, so it was cut in two where it needed eight parts.
+- **The first writes set off dozens of small splits and moves,** and while an eighth of the shards were loading, the hot one was not split again. Now only a recovery stops that.
+- **A young node put off every replica beyond an eighth of the shards.** In a run of the whole fleet, the new owners of the hot parts began 19 s after the split, and then needed 3.
+- Those two full owners meanwhile refused 15,000 scans a second, since each waiting read asked ten times a second. In a test with 60 such reads, 12,700 askings are now 2,000.
+
+I expected that the small splits and moves would have to wait, an eighth of the shards at a time. That gave 11, 13, 12 and 16 s against 12, 13, 17 and 16, was worse on nodes with half of the cores, and slowed the spread to new nodes. It was not kept.
+
+**Who loads what** was changed by tests of placement alone. A replica reports its progress, and loads are shared out by what is left of them. Of 48 nodes that come within some seconds, none then has more than one shard over its share, where one had two.
+A replica that is half loaded stays. One that has only fallen behind is named before one that has nothing.
+
+In two runs that replaced every query node, the last shards sat for 30 s on one node whose host took over half of its time. So no slow node begins a shard that nobody serves, and a fit one races it if it has begun.
+An idle owner also races a loader that has several shards, or any of the last eighth. A racer never displaces the loader, since loading may make it slow in turn.
+
+While an owner is lost, a shard whose only replica is on a slow or full node gets another. That was meant for a lost zone, in which the generators saw p99s of 3 to 12 s.
+But the nodes answered all but 0.4% of those queries within 2.5 s, and refused at most 250 scans in 10 s, so that wait was mostly elsewhere. None of these rules has yet run on real machines.
 
 ## What failed, and wrong guesses
 
@@ -69,14 +137,27 @@ So it does not show that the last two rules prevent that collapse.
 | Long scans fill a node at a strain of 1, 3 or 6 | Each refusal wasted 20 ms. At 1 and 3 quick reads took up to 200 ms, and up to a sixth fewer long ones were answered | At 12, which is a backstop. Long scans still share the cores, and are not served in order |
 | Capacity is learned only while all cores are handed out | A throttled node spends much of its CPU outside the scheduler, and took 30 s to learn | Timers that are mostly late count too |
 | Those timers may also raise it | They showed 0.3 cores for 0.1, and shards came back | They only lower it |
-| A slow node does not flush | Under a quota each flush makes its node slow, so the duty would go back and forth | Only a weak one does not |
+| A slow node does not flush | Under a quota each flush makes its node slow, so the duty would go back and forth | Only one that also lacks capacity does not |
 | The usual guards on moves | The weak node's heartbeats were late and its replicas behind, and either stopped all moves | Neither holds for a weak node |
 | The scenario restarts its query nodes to confine them | The leader then splits nothing for two minutes, which hid the collapse | They start on their cores |
-| The scenario sets `GOMAXPROCS=1` | Scans queued in Go, unseen by the scheduler, with 20,000 hedges, and the new build did no better than the old | It sets none. A node that is mostly stopped also bounds its scans by their number, which was not measured |
+| The scenario sets `GOMAXPROCS=1` | Scans queued in Go, unseen by the scheduler, with 20,000 hedges, and the new build did no better than the old | It sets none |
+| A node that is mostly stopped bounds its scans by their number | It made 2,562 refusals in one run, where another without it had 88 and was no slower | Removed |
+| Every slow node passes its reads on | A flush made a busy node slow for 30 s, and its reads made the next one slow. Two of six then did most of the work, and all rules took 1 to 2 s | Only one that is 20 ms late, or stays slow |
+| Capacity is what the timers show | With its reads passed on, the node's scheduler was never full. It still had three of its six shards after a minute | A mostly stopped node that uses a third of what they show believes what it gets |
+| A replica's refusal is an answer | A hedge that was refused ended the scan that the other replica had taken | It is a failure while another attempt runs |
 | No rest at a door | The same 226 reads a second with the bound | Kept, since it is also how query nodes slow the writers |
 
 ## Controls
 
-One was removed: the longer life of a report of a long queue. Six were added: the second for which a read waits on one snapshot, the 5% of refusals that make a replica full, the 90% of cores and the half of the timers
-that show a node to want more, the 10 minutes in which its capacity doubles, and the two thirds of it that should be idle. That is the wrong way round.
-The doors' limits on reads might now go, but every test of them would have to be rewritten around the replicas' bound.
+Three were removed: the longer life of a report of a long queue, the memory of queues for hedges, and the bound on a stopped node's scans. So were two rules on who may give up a load, for one on what is left of it.
+Six stay: the second for which a read waits on one snapshot, the 5% of refusals that make a replica full, the 90% of cores and the half of the timers that show a node to want more, the 10 minutes in which its capacity doubles, and the two thirds of it that should be idle.
+Passing reads on added the two sizes of what is held and a time for its hedge, and capacity the factor of three. That is still the wrong way round.
+
+The bound on scans does not make the doors needless. It only moves the wait to the caller, and nothing else refuses a client. Nor do the doors make it needless: without it the simulation's hot rules take 15 s, since no third replica comes.
+
+## What is left
+
+- The slow node's own clients still wait for up to 2 s in its first 20 s, while it flushes and has its shards.
+- Cheap reads collapse under clients that retry, as above.
+- A read that was let in waits for a full shard for as long as its client does.
+- Progress does not know how far a cache is warmed, and counts that as half.

@@ -13,7 +13,7 @@ The sizes of formats and the estimates of what something costs are left out. The
 | Least shares of the cores | `sched` | Fresh work has 1/8, short reads 1/4, keeping up 1/4 and long reads 1/8, or 1/2 while short ones take over their share and no work of keeping up waits. Merges have 1/16, which grows to 1/4 when four of the largest are due, and is 1/4 while a tenant waits for memory |
 | The door | `sched` | A request may stand still for **100 ms** and 8 times its CPU, moves the limit by an eighth of a place for each unit of strain, up to 12, and waits **3 s** to be let in. A limit lasts as long without news. A node is starved at 4 times as much waiting as running, beyond 1/16 of the time, and a request then has 600 ms |
 | Full replicas | `sched`, `query`, `cluster/placement` | A replica refuses new scans while a short one has a strain of 1, or a long one of 12. A read asks again after **100 ms**, doubling up to 1 s, and takes a newer snapshot after 1 s. A replica is full at 5% of refusals, and its third replica stays down to half of that |
-| Capacity | `sched`, `cluster/placement` | It is learned while 90% of the cores are handed out, or half of the timers are late, and doubles in 10 min otherwise. A node has a full share if two thirds of it would be idle, and is weak at half of a share |
+| Capacity | `sched`, `cluster/placement` | It is learned while 90% of the cores are handed out, or half of the timers are late, which are believed only by a node that uses under a third of what they show. It doubles in 10 min otherwise. A node has a full share if two thirds of it would be idle, and is weak at half of a share |
 | Memory | `sched` | The budget is 3/4 of **`--memory`**, of which 48 MiB stand for the program itself, and 1/8 is kept for keeping up. One task may hold 1/6 of it, and so may all merges together, but for one that cannot be divided. A query may keep half of that, and is long from 1/32 of it. Queued writes may hold twice what a task may. Caches follow the free memory in 64 steps. Accounts of up to 1/32 of a task's memory always have 1/4 of it between them. Work stops for the collector at 1/32, or 16 MiB, past Go's limit, and what is then still past it is taken from the budget for 5 s. If that leaves less than 1/8 of the limit for garbage, caches and tenants that hold over 1/4 of a task's memory leave the rest free, and half as much after each 5 s without a stop |
 | Slowing writers | `cluster`, `sched` | A query node is behind when a commit takes it **750 ms**, and that news lasts as long. Reads are crowded out once they have queued for 200 ms on end. The tenant to blame is found by comparing its last 30 s with 7/8 of its last 30 min |
 | Clients | `node` | A client has 10 s for its headers, 30 s for its body and 3 min for the reply, and may be idle for 5 min. Shutting down takes 25 s at most. A node that the store denies at start asks again every second |
@@ -25,7 +25,7 @@ The sizes of formats and the estimates of what something costs are left out. The
 | Heartbeat | `cluster` | There is one each **second**, and it is late 300 ms after that. A newcomer gets no shards for 2 s, and a scan waits 2.5 s for a replica to be named. A node that answers only pings stays a member for 30 s. Rosters are 50 ms apart, plus 1 ms for each member |
 | Slow nodes | `sched`, `cluster/placement` | Lateness is the mean of 32 ticks, without the worst 2, and at least what stolen time adds to 25 ms of work. A node is slow at over **5 ms** and 3 times the median of its roles, and of all nodes with a duty if it has one, until it is at half of that and 30 s have passed. It passes its clients' reads on from 20 ms, or after those 30 s, if a request has 64 KiB at most and its reply 1 MiB. That call is late after 300 ms without a sign. A slow leader stays while 16 lanes are silent. At 100 ms a node counts as starved |
 | Taking over | `cluster` | There are 8 standbys, and the nth steps in when the checkpoint has stood still for n times **5 s**. A node that shuts down waits twice that for its successors. The leader reads the stored roster as often, and asks an absent node for its roster twice a second. A request for that may take 5 s and fail twice, and a node's wait to ask again doubles up to 5 times. Nodes that have lost the leader spread their requests over 5 ms for each member. While 16 lanes or more are silent, each standby after the first waits 30 s for every one before it |
-| Placement | `cluster/placement` | A shard has 2 owners, and a lost one keeps its place for **3 min**. An owner that has yet to load 1.2 times its share of a signal's bytes, or 2 more than its share of the shards, hands those shards on. Replicas move, 3 at a time to one node, when a node is 1/8 from the mean, or 1/4 within a minute of a change. A shard splits at 1.2 times a node's share of the bytes or 0.4 of its cost, up to 4 a node. From twice that it is cut into up to 16 parts, even during a recovery, unless 1/8 of all shards are loading then. A replica that is half loaded stays where it is. One that is 150 epochs behind is not waited for. Costs under 0.02 cores, 32 MiB or 256 KiB of recent writes split nothing and weigh less, and those under a 256th of that are ignored |
+| Placement | `cluster/placement` | A shard has 2 owners, and a lost one keeps its place for **3 min**. An owner that has yet to load 1.2 times its share of a signal's bytes, or 2 more than its share of the shards, hands those shards on. Replicas move, 3 at a time to one node, when a node is 1/8 from the mean, or 1/4 within a minute of a change. A shard splits at 1.2 times a node's share of the bytes or 0.4 of its cost, up to 4 a node. From twice that it is cut into up to 16 parts, even during a recovery, unless 1/8 of all shards are loading then. A replica that is half loaded stays where it is. The last 1/8 of the shards to load are raced by their other owners. One that is 150 epochs behind is not waited for. Costs under 0.02 cores, 32 MiB or 256 KiB of recent writes split nothing and weigh less, and those under a 256th of that are ignored |
 | Checkpoints | `compact`, `catalog` | One is written every **2 s**, and a lane is fenced after 12 s of silence. Ingesters read about every third. A node reads it at most every 50 ms, for 30 s at most, and checks the slots if it has not for 10 s. An epoch has about 32 commits of a lane, and a checkpoint adds 900 epochs at most. It keeps 32 terms, and puts what passes 4,096 positions in pages, which are read 32 at once. A check of the slots samples 8 listings and 32 records, and passes 16 pages of delete markers. A closed lane is retired after 10 checkpoints. Writes are refused at a backlog of 1,800 epochs |
 | Flushes | `ingest`, `cluster/placement` | They come every **`--flush-interval`**, or up to 5 times as often. By default that is 100 ms, and up to 650 ms after 30 flushes of under 128 KiB. A flusher saves up 150 hurried flushes, and earns one each 10 s. A crew has a flusher for each **42 MB/s** or 45% of a link, but for links no more than it has hosts, and changes when it is a fifth off, or less if a large one shrinks. A flusher declines writes at 1.5 segments of backlog, or when its commits are late, and is then passed over for up to 3 s. Senders that wait for it are let go 2 ms apart. A sender tries the crew and 2 spares. While one of those cannot commit, it tries one more each 500 ms, up to 15. The first 2 spares keep lanes open. Any other keeps them for 2 min after it was handed a write, and for 5 s after its own. After a commit has timed out, a lane is ended only if its record is still stuck 1 s after the bucket has answered again |
 | Segments | `ingest`, `bucket` | A segment is what its link carries in **200 ms**: 1 MiB at first, and at least 128 KiB. A flusher has 4 on their way. Each put is sent √(400 ms / interval) times, from 1 to 4. In a crew of one, a record gets one more if its segment took 1.2 usual puts, and two at 1.6. A segment has none where its puts get under 25 MB/s of the link, nor a small one on a starved node. Copies that end within 1/20 of each other are staggered, but for one call in 15. The link's speed is that of the last 16 puts of over 32 KiB |

@@ -25,6 +25,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-58](ale-58-two-seeds-that-page-again.md): a slow node's notification can cross its rival's, and page again or cut a page short
 - [audit-2](audit-2-one-commit-overfills-the-tails.md): one write of many jobs overfills the tails
 - [COL-2](col-2-surveys-without-peers.md): nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back
+- [cold-1](cold-1-a-hot-service-in-a-new-store.md): a new store can take over 15 s to carry a service that is too large for its nodes
 - [E6](e6-the-door-refuses-bursts.md): the door refuses half of a burst, and lets a new one in after a lull
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
 - [OVE-8](ove-8-quick-reads-behind-slow-ones.md): a tenant's quick reads are refused beside its flood of slow ones of the same kind

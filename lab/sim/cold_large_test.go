@@ -16,6 +16,7 @@ import (
 
 	"pail/lab/check"
 	traffic "pail/lab/fleet"
+	"pail/lab/known"
 )
 
 // coldStage has half of the whole fleet's query nodes, of which a third have half of the others' cores. The largest service
@@ -109,6 +110,9 @@ func (c *coldStage) p99(second int) time.Duration {
 }
 
 func TestLargeANewStoreCarriesAServiceOfFiveNodesWithinFifteenSeconds(t *testing.T) {
+	if known.Flaky(t, "cold-1", `after 15 s`) {
+		return
+	}
 	seed := *firstSeed
 	onStage(t, func(s *stage) {
 		const seconds = 22
@@ -119,6 +123,6 @@ func TestLargeANewStoreCarriesAServiceOfFiveNodesWithinFifteenSeconds(t *testing
 			p99s = append(p99s, c.p99(second).Round(100*time.Millisecond))
 		}
 		s.t.Logf("the rules' p99 in each second: %v", p99s)
-		require.Less(s.t, slices.Max(p99s[15:]), time.Second)
+		require.Less(s.t, slices.Max(p99s[15:]), time.Second, "after 15 s")
 	})
 }

@@ -26,7 +26,7 @@ const (
 	handCall      = "11"
 	fetchCall     = "12"
 	awaitCall     = "19"
-	readCall      = "21"
+	readCall      = "22"
 )
 
 // startZones starts the hosts of a zoned seed.
