@@ -57,7 +57,8 @@ A write took 400 to 850 ns a sample with sheets and without. The inbox is about 
 - **A pair takes 555 ns, and not 300.** It has two rows with four minutes of margin each, and is checked at every scan. A third is the 0.2% of series with one sample in the window, which `sources` reads with half an hour of margin.
   A series in which either server has a gap takes the whole way through `sources`. Such second readings now skip all other keys, with or without sheets.
 - **The hot service at scale 0.03** fell behind from its first second on this machine, with and without sheets. Its three query nodes share one core, of which flushes took 30%, the collector 20%, `Add` 16% and scans 9%.
-  At 0.02 the rules' median went from 13.9 to 8.5 ms, and their p99 from 160 to 97. The worst 10 s had 280 and 332 ms.
+  At 0.02 the first version took the rules' median from 13.9 to 8.5 ms, and their p99 from 160 to 97, but its worst 10 s from 280 to 332. At 0.025 the last one had 203 ms in its worst 10 s after the first 20, on 0.71 of that core.
+  In the first 15 s, `Add` took 58% of the query nodes' CPU, most of it to find and create series. That is the next bottleneck, and then the flush.
 
 ## Checks
 
