@@ -18,8 +18,9 @@ import (
 //
 //  1. It loads the shards that nobody serves, since reads are waiting for them.
 //  2. Once its own are served it flushes them. If it is starved of CPU it waits for the other nodes' too, which may share its cores.
-//  3. Once every shard is served and its own flushes have caught up, it merges. It also takes on its second replicas: one of
-//     each signal at a time, none whose flushes are late, and none while it is starved or its reads are waiting for a core.
+//  3. Once every shard is served and its own flushes have caught up, it takes on its second replicas: one of each signal
+//     at a time, none whose flushes are late, and none while it is starved or its reads are waiting for a core.
+//  4. Once no shard is loading, it merges.
 //
 // The later steps take several times the work of the first, and share the bucket, the links and often the cores with it.
 // A flush that memory or a new replica waits for is never put off.
@@ -59,7 +60,7 @@ func (c *Cluster) PutsOffFlushes(signal.Kind, keys.Range) bool {
 	return c.recovers() && c.recovery.putsOffFlushes(c.situation())
 }
 
-// PutsOff reports whether this node should leave a shard's second replica and merges for later.
+// PutsOff reports whether this node should leave a shard's second replica for later.
 func (c *Cluster) PutsOff(kind signal.Kind, span keys.Range) bool {
 	return c.recovers() && c.recovery.putsOff(c.situation(), kind, span)
 }

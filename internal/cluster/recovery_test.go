@@ -49,7 +49,7 @@ func TestANewQueryNodeWaitsUntilAllIsServedAndThenTakesOneSecondReplicaAtATime(t
 		require.Equal(t, []int{0, 1, 2, 3, 4}, free())
 		for _, busy := range []*bool{&now.starved, &now.readsWait} {
 			*busy = true
-			require.Equal(t, []int{0, 1, 2, 3}, free(), "its own shards are still merged")
+			require.Equal(t, []int{0, 1, 2, 3}, free())
 			*busy = false
 		}
 		for late, want := range map[uint64][]int{4: {0, 1, 2, 3, 5}, 0: nil} {

@@ -182,8 +182,9 @@ func Late(epochs uint64, interval time.Duration) bool {
 }
 
 // behind reports whether a flush of the epochs after from has reason to take more than one core.
-func (f *Flusher) behind(kind signal.Kind, from uint64) bool {
-	return f.Tails.Short(kind) || Late(f.Catalog.Current().Epoch-from, f.Interval)
+// Being late is none on a node that is starved, whose reads would wait for the threads of its own flushes.
+func (f *Flusher) behind(ctx context.Context, kind signal.Kind, from uint64) bool {
+	return f.Tails.Short(kind) || Late(f.Catalog.Current().Epoch-from, f.Interval) && !sched.From(ctx).Starved()
 }
 
 // flush proposes the finished epochs after from, and returns when it is worth looking at the shard again.
@@ -228,7 +229,7 @@ var errNotReady = errors.New("the tail has no finished epoch")
 
 // propose makes one proposal, and returns its last epoch, or from if it fails.
 func (f *Flusher) propose(ctx context.Context, id shardID, from uint64) (uint64, error) {
-	if !f.behind(id.kind, from) {
+	if !f.behind(ctx, id.kind, from) {
 		ctx = sched.Unhurried(ctx)
 	}
 	return f.Proposer.proposeFlush(ctx, f.Tails, id, from, f.MaxBytes)
