@@ -76,6 +76,7 @@ These runs have sheets, and minutes of 20 to 30 s. Their windows have 3 to 5 s, 
 | And a slow node that lacks capacity does not flush | 5, 1 | 741 | 138; 1,328 | 145; 1,138 |
 | And its scans count thrice when a replica is chosen | 3, 1 | 610 | 187; 434 | 98; 260 |
 | The same | **6**, 2 | 1,078 | 168; 802 | 114; 767 |
+| The same, for the full 330 s and in windows of 10 s | 4, 1 | 698 | 265; 1,418 | 186; 712 |
 
 Nothing was given up, and no answer was wrong. So six shards no longer collapse it, and the scenario still overloads a node that gets no help. **The target of 250 ms in every window is not met,** though the medians are about there.
 The runs differ more than the last five changes do, so the rows do not show what each of those gains. With one or two shards the slow node still uses 0.07 to 0.1 of its 0.1 cores.
@@ -125,7 +126,7 @@ In two runs that replaced every query node, the last shards sat for 30 s on one 
 An idle owner also races a loader that has several shards, or any of the last eighth. A racer never displaces the loader, since loading may make it slow in turn.
 
 While an owner is lost, a shard whose only replica is on a slow or full node gets another. That was meant for a lost zone, in which the generators saw p99s of 3 to 12 s.
-But the nodes answered all but 0.4% of those queries within 2.5 s, and refused at most 250 scans in 10 s, so that wait was mostly elsewhere. None of these rules has yet run on real machines.
+But the nodes answered all but 0.4% of those queries within 2.5 s, and refused at most 250 scans in 10 s, so that wait was mostly elsewhere. With these rules, nine small query nodes of which one was slow met `zone`, and recovered from `queriers` in 12.8 s. That is one run on a young store, with nothing to compare it with.
 
 ## What failed, and wrong guesses
 
