@@ -33,7 +33,7 @@ On real processes, a saved store of scale 0.02 had 85 minutes of metrics. Three 
 | | Before | After |
 |---|---|---|
 | Tails; resident memory, 155 s after the start, MB | 1,410; 2,204 | 625; 1,795 |
-| All query nodes replaced: recovered, s | 11.8 | 12.7 and 10.7 |
+| All query nodes replaced: recovered, s | 11.8 | 12.7 and 10.7; **15.8** once the loader cached no pages |
 | The panels' p99 from 95 to 165 s after the start, beside a second cluster, ms | 59 | **901 and 1,309** |
 | A metric's first graph, with 48 series; 9,000 to 27,000, ms | | 88; 320 to 1,990 |
 | The first listing of all names after that replacement | from memory | **7.5 s** |
