@@ -37,8 +37,9 @@ One named duration went, and three came: the two periods, and the wait for anoth
 | The endpoint, for ever | No: the server behind an address gets replaced |
 | **The endpoint, bucket, prefix and proxy, and the machine if that is on loopback, for 10 minutes** | Chosen. It lies under `probes/`, where the sweeper already deletes at that age, so it needs no format and is in no backup |
 
-A node that finds the record still makes eight requests that try both conditions and look for a cache, because those flaws lose data. If they fail, the whole probe decides.
-What it takes on trust for those minutes is racing writes, listings, ranges, multipart uploads and deletions.
+A node that finds the record still makes 20 requests that try all that a commit relies on. If they fail, the whole probe decides.
+What it takes on trust for those minutes is the order of listings, multipart uploads and deletions.
+At first it made only eight, with no race, listing or checksum, which [could lose data](bugs/twr-1-a-record-vouched-for-another-server.md). The figures below are for those eight, so add 12 requests for each node.
 Nodes that start together would all find no record, so the first puts a claim and the others wait for up to 4 s. A node that is killed while it probes costs the next one that wait.
 
 ## Measured

@@ -50,8 +50,7 @@ func probeWith(ctx context.Context, c *Client, prefix string, await patience) er
 	for {
 		start := time.Now()
 		var all round.Group
-		all.Go(func() error { return probe{client: c, key: prefix + rand.Text()}.run(ctx) })
-		all.Go(func() error { return probe{client: c, key: prefix + rand.Text()}.checkAbsent(ctx) })
+		all.Go(func() error { return probeCommits(ctx, c, prefix) })
 		if isRemote(c.bucket) {
 			all.Go(func() error { return probeServer(ctx, c, prefix, await) })
 		}
@@ -64,6 +63,21 @@ func probeWith(ctx context.Context, c *Client, prefix string, await patience) er
 			return fmt.Errorf("probe the bucket: %w", err)
 		}
 	}
+}
+
+// probeCommits checks what an acknowledged write relies on: conditions, fresh reads and listings, and the store's checksums.
+func probeCommits(ctx context.Context, c *Client, prefix string) error {
+	var all round.Group
+	all.Go(func() error { return probe{client: c, key: prefix + rand.Text()}.run(ctx) })
+	all.Go(func() error { return probe{client: c, key: prefix + rand.Text()}.checkAbsent(ctx) })
+	if b, ok := c.bucket.(*s3Bucket); ok {
+		all.Go(func() error {
+			key := prefix + rand.Text()
+			defer c.discard(ctx, key)
+			return b.chooseChecksum(ctx, c, key)
+		})
+	}
+	return all.Wait()
 }
 
 // Workarounds says what the store has been seen to lack, and what is done about each.
@@ -91,11 +105,22 @@ type probe struct {
 
 func (p probe) run(ctx context.Context) error {
 	defer p.client.discard(ctx, p.key)
-	first, last, err := p.writeTwice(ctx, rivals)
+	if _, err := p.client.getOnce(ctx, p.key, GetOptions{}); err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	create := Condition{IfAbsent: true}
+	first, err := p.contest(ctx, create)
 	if err != nil {
 		return err
 	}
-	create, replace := Condition{IfAbsent: true}, Condition{IfMatch: first}
+	if err := p.checkUncached(ctx, create); err != nil {
+		return err
+	}
+	replace := Condition{IfMatch: first}
+	last, err := p.contest(ctx, replace)
+	if err != nil {
+		return err
+	}
 	checks := []func() error{ // a store that fails the first may fail the others for that reason
 		func() error { return p.checkLateWrites(ctx, create, replace) },
 		func() error { return p.checkRead(ctx, first, last) },
@@ -116,22 +141,6 @@ func (p probe) run(ctx context.Context) error {
 		})
 	}
 	return cmp.Or(all.Wait(), cmp.Or(failures...))
-}
-
-// writeTwice creates the key and replaces it, each time in a race of so many writes. It returns the two ETags.
-func (p probe) writeTwice(ctx context.Context, racing int) (first, last string, err error) {
-	if _, err := p.client.getOnce(ctx, p.key, GetOptions{}); err != nil && !errors.Is(err, ErrNotFound) {
-		return "", "", err
-	}
-	create := Condition{IfAbsent: true}
-	if first, err = p.contest(ctx, create, racing); err != nil {
-		return "", "", err
-	}
-	if err := p.checkUncached(ctx, create); err != nil {
-		return "", "", err
-	}
-	last, err = p.contest(ctx, Condition{IfMatch: first}, racing)
-	return first, last, err
 }
 
 // checkAbsent tries to replace a key that was never written.
@@ -217,8 +226,8 @@ func (c Condition) header() string {
 }
 
 // contest races writes under one condition until one has won, and returns its ETag.
-func (p probe) contest(ctx context.Context, cond Condition, racing int) (string, error) {
-	conds := slices.Repeat([]Condition{cond}, racing)
+func (p probe) contest(ctx context.Context, cond Condition) (string, error) {
+	conds := slices.Repeat([]Condition{cond}, rivals)
 	for round := range maxRounds {
 		p.waits = round > 0
 		winners, err := p.putAll(ctx, fmt.Sprint(cond.header(), round), conds...)

@@ -23,8 +23,8 @@ import (
 //  2. A node that finds no recent record puts a claim there, probes, and replaces its claim with what it has found.
 //     If a check failed, or was too late to show anything, it deletes the claim.
 //  3. A node that finds a claim waits for the record, and after awaitProbe probes by itself.
-//  4. A node that finds the record adopts its workarounds. It still tries what would lose data or give stale answers,
-//     which is the conditions and a cache of reads, since the same address may lead to another server by now.
+//  4. A node that finds the record takes the order of listings, multipart uploads and deletions on trust. It still
+//     tries all that a commit relies on, since the same address may lead to another server by now.
 //
 // So a record that is lost or damaged only costs requests. See journal/one-tick.md.
 
@@ -38,7 +38,7 @@ const (
 var probeRecordFormat = wire.Format{Magic: "PailProbe", Version: 1}
 
 // findings is what a Probe has learnt of a fit store.
-type findings struct{ looksFirst, deletesSingly, verifiesCRC bool }
+type findings struct{ deletesSingly bool }
 
 // ProbeOnce is Probe, unless another Client has lately made one by the same route. All must name the same folder, and each its own prefix in that.
 func ProbeOnce(ctx context.Context, c *Client, folder, prefix string) error {
@@ -49,8 +49,8 @@ func ProbeOnce(ctx context.Context, c *Client, folder, prefix string) error {
 	key := fmt.Sprintf("%spassed/%x", folder, sha256.Sum256([]byte(routeTo(address))))
 	found, err := awaitFindings(ctx, c, key)
 	if found != nil {
-		if err = (probe{client: c, key: prefix + rand.Text()}).runBriefly(ctx); err == nil {
-			c.adopt(*found)
+		c.adopt(*found)
+		if err = probeCommits(ctx, c, prefix); err == nil {
 			return nil
 		}
 	}
@@ -140,48 +140,22 @@ func probeAndRecord(ctx context.Context, c *Client, key, prefix string) error {
 	return nil
 }
 
-// runBriefly tries each condition with one write that it should take and one that it should refuse, and reads the former back.
-func (p probe) runBriefly(ctx context.Context) error {
-	defer p.client.discard(ctx, p.key)
-	first, _, err := p.writeTwice(ctx, 1)
-	if err != nil {
-		return err
-	}
-	replace := Condition{IfMatch: first}
-	if err := p.checkUncached(ctx, replace); err != nil {
-		return err
-	}
-	return p.checkLateWrites(ctx, Condition{IfAbsent: true}, replace)
-}
-
 func (c *Client) findings() findings {
-	f := findings{looksFirst: c.looksFirst.Load()}
-	if b, ok := c.bucket.(*s3Bucket); ok {
-		f.deletesSingly = b.deletesSingly.Load()
-		f.verifiesCRC = b.verifiesCRC.Load()
-	}
-	return f
+	b, ok := c.bucket.(*s3Bucket)
+	return findings{deletesSingly: ok && b.deletesSingly.Load()}
 }
 
 func (c *Client) adopt(f findings) {
-	c.looksFirst.Store(f.looksFirst)
 	if b, ok := c.bucket.(*s3Bucket); ok {
 		b.deletesSingly.Store(f.deletesSingly)
-		b.verifiesCRC.Store(f.verifiesCRC)
 	}
 }
 
 func (f findings) encode() []byte {
-	return probeRecordFormat.Seal(func(w *wire.Writer) {
-		w.Bool(f.looksFirst)
-		w.Bool(f.deletesSingly)
-		w.Bool(f.verifiesCRC)
-	})
+	return probeRecordFormat.Seal(func(w *wire.Writer) { w.Bool(f.deletesSingly) })
 }
 
 func decodeFindings(object []byte) (f findings, err error) {
-	err = probeRecordFormat.Open(object, func(r *wire.Reader) {
-		f = findings{looksFirst: r.Bool(), deletesSingly: r.Bool(), verifiesCRC: r.Bool()}
-	})
+	err = probeRecordFormat.Open(object, func(r *wire.Reader) { f.deletesSingly = r.Bool() })
 	return f, err
 }

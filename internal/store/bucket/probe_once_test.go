@@ -3,9 +3,11 @@ package bucket_test
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/round"
 	"pail/internal/store/bucket"
 	"pail/lab/s3"
 )
@@ -53,6 +56,12 @@ func newStore(t *testing.T) http.Handler {
 	return store
 }
 
+// backwards is a flaw that only a whole probe finds.
+var backwards = listing(func(entries [][]byte) [][]byte {
+	slices.Reverse(entries)
+	return entries
+})
+
 var starts atomic.Int64
 
 // start probes as a new node does.
@@ -84,10 +93,12 @@ func TestANodeThatFindsARecordProbesOnlyBrieflyAndAdoptsItsWorkarounds(t *testin
 	e := newEndpoint(t, newStore(t))
 	e.flaw.Store(new(answering(http.StatusNotImplemented, "<Error><Code>NotImplemented</Code></Error>", with("delete"))))
 	e.record(t)
+	uploads := e.uploads.Load()
 	c, err := e.start(t)
 	require.NoError(t, err)
 	sent := c.Requests()
-	assert.LessOrEqual(t, sent.Put+sent.Get+sent.List, int64(8))
+	assert.LessOrEqual(t, sent.Put+sent.Get+sent.List, int64(20))
+	assert.Equal(t, uploads, e.uploads.Load())
 	assert.Contains(t, strings.Join(c.Workarounds(), ""), "one by one")
 }
 
@@ -115,10 +126,38 @@ func TestARecordDoesNotVouchForAnotherEndpoint(t *testing.T) {
 	store := newStore(t)
 	newEndpoint(t, store).record(t)
 	other := newEndpoint(t, store)
-	other.flaw.Store(new(ignoring("start-after")))
+	other.flaw.Store(&backwards)
 	for range 2 { // nor does a probe that has failed
 		_, err := other.start(t)
 		require.ErrorIs(t, err, bucket.ErrUnfit)
+	}
+}
+
+// checkingFirst tests If-None-Match and then writes, in two steps. Between them a put waits for a rival, if it may have one.
+func checkingFirst() flaw {
+	var mu sync.Mutex
+	rivalCame := map[string]chan struct{}{}
+	return func(r *http.Request, ask asker) *httptest.ResponseRecorder {
+		if r.Method != http.MethodPut || r.Header.Get("If-None-Match") == "" {
+			return ask(r)
+		}
+		if ask(httptest.NewRequestWithContext(r.Context(), http.MethodGet, r.URL.Path, nil)).Code != http.StatusNotFound {
+			return ask(r)
+		}
+		r.Header.Del("If-None-Match")
+		mu.Lock()
+		came, second := rivalCame[r.URL.Path]
+		if !second {
+			came = make(chan struct{}, 100)
+			rivalCame[r.URL.Path] = came
+		}
+		mu.Unlock()
+		if second {
+			came <- struct{}{}
+		} else {
+			round.Wait(r.Context(), came, 5*time.Second)
+		}
+		return ask(r)
 	}
 }
 
@@ -148,10 +187,12 @@ func TestAnEndpointThatWouldNowLoseDataIsRefusedDespiteItsRecord(t *testing.T) {
 		}
 	}
 	for name, f := range map[string]flaw{
-		"ignores If-None-Match": dropping("If-None-Match"),
-		"ignores If-Match":      dropping("If-Match"),
-		"caches objects":        caching(http.StatusOK),
-		"caches absences":       caching(http.StatusNotFound),
+		"ignores If-None-Match":  dropping("If-None-Match"),
+		"ignores If-Match":       dropping("If-Match"),
+		"caches objects":         caching(http.StatusOK),
+		"caches absences":        caching(http.StatusNotFound),
+		"checks and then writes": checkingFirst(),
+		"lists late":             listing(func([][]byte) [][]byte { return nil }),
 	} {
 		t.Run(name, func(t *testing.T) {
 			e := newEndpoint(t, newStore(t))
@@ -163,10 +204,48 @@ func TestAnEndpointThatWouldNowLoseDataIsRefusedDespiteItsRecord(t *testing.T) {
 	}
 }
 
+func TestARecordDoesNotVouchForTheChecksumsOfAnotherServer(t *testing.T) {
+	e := newEndpoint(t, newStore(t))
+	e.record(t)
+	var damaged atomic.Bool
+	e.flaw.Store(new(flaw(func(r *http.Request, ask asker) *httptest.ResponseRecorder {
+		r.Header.Del("X-Amz-Checksum-Crc32c")
+		if strings.HasSuffix(r.URL.Path, "/rows") && !damaged.Swap(true) {
+			r.Body = io.NopCloser(strings.NewReader("sounD"))
+		}
+		return ask(r)
+	})))
+	c, err := e.start(t)
+	require.NoError(t, err)
+	_, err = c.Put(t.Context(), "rows", []byte("sound"), always)
+	require.NoError(t, err)
+	object, err := c.Get(t.Context(), "rows", whole)
+	require.NoError(t, err)
+	assert.Equal(t, "sound", string(object.Data))
+}
+
+func TestARecordDoesNotVouchForHowAnotherServerTreatsAnAbsentKey(t *testing.T) {
+	e := newEndpoint(t, newStore(t))
+	e.record(t)
+	e.flaw.Store(new(flaw(func(r *http.Request, ask asker) *httptest.ResponseRecorder {
+		if r.Method == http.MethodPut && ask(httptest.NewRequestWithContext(r.Context(), http.MethodGet, r.URL.Path, nil)).Code == http.StatusNotFound {
+			r.Header.Del("If-Match")
+		}
+		return ask(r)
+	})))
+	c, err := e.start(t)
+	require.NoError(t, err)
+	_, err = c.Put(t.Context(), "absent", []byte("x"), bucket.Condition{IfMatch: `"1"`})
+	assert.ErrorIs(t, err, bucket.ErrConflict)
+}
+
 func TestARecordThatIsOldOrDamagedCountsForNothing(t *testing.T) {
 	for name, spoil := range map[string]func(*httptest.ResponseRecorder){
 		"old": func(w *httptest.ResponseRecorder) {
 			w.Header().Set("Last-Modified", time.Now().Add(-bucket.ProbeRecordLife-time.Minute).UTC().Format(http.TimeFormat))
+		},
+		"dated ahead": func(w *httptest.ResponseRecorder) {
+			w.Header().Set("Last-Modified", time.Now().Add(bucket.ProbeRecordLife+time.Minute).UTC().Format(http.TimeFormat))
 		},
 		"damaged, or a dead node's claim": func(w *httptest.ResponseRecorder) { w.Body.Bytes()[w.Body.Len()-5] ^= 1 },
 	} {
@@ -174,7 +253,7 @@ func TestARecordThatIsOldOrDamagedCountsForNothing(t *testing.T) {
 			e := newEndpoint(t, newStore(t))
 			key := e.record(t)
 			e.flaw.Store(new(flaw(func(r *http.Request, ask asker) *httptest.ResponseRecorder {
-				reply := ignoring("start-after")(r, ask)
+				reply := backwards(r, ask)
 				if r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, key) && reply.Code == http.StatusOK {
 					spoil(reply)
 				}

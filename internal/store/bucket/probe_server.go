@@ -27,12 +27,6 @@ func probeServer(ctx context.Context, c *Client, prefix string, await patience) 
 			return await(ctx, func(ctx context.Context) error { return probeDeletion(ctx, c, key) })
 		},
 	}
-	if b, ok := c.bucket.(*s3Bucket); ok {
-		checks = append(checks, func(key string) error {
-			defer c.discard(ctx, key)
-			return b.chooseChecksum(ctx, c, key)
-		})
-	}
 	var all round.Group
 	for _, check := range checks {
 		all.Go(func() error { return check(prefix + rand.Text()) })
