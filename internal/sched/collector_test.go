@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/round"
 )
 
 // slowHeap frees only when it is told to, and takes a while. What is allocated meanwhile stays.
@@ -120,4 +122,35 @@ func TestOnlyTenantsThatHoldMuchLeaveTheCollectorItsHeadroom(t *testing.T) {
 	defer task.End()
 	require.NoError(t, task.Charge(16<<20))
 	require.ErrorIs(t, task.Charge(1<<20), ErrNoMemory)
+}
+
+func TestAFloodOntoAnIdleNodeCannotOutrunTheCollector(t *testing.T) {
+	const limit = 400 << 20
+	synctest.Test(t, func(t *testing.T) {
+		tick := new(round.Tick)
+		go tick.Run(t.Context())
+		s := New(Config{Cores: 3, Memory: 512 << 20, Work: tick.Work})
+		h := &slowHeap{live: limit - 1<<20, limit: limit}
+		go s.enforce(tick.Context(t.Context()), h)
+		for _, p := range []Priority{Fresh, ShortRead, LongRead, Merge} {
+			time.Sleep(time.Minute + 250*time.Millisecond)
+			var working sync.WaitGroup
+			var peak atomic.Int64
+			for range 3 {
+				working.Go(func() {
+					ctx, task := s.Start(t.Context(), p, "")
+					defer task.End()
+					for range 300 {
+						assert.NoError(t, Yield(ctx))
+						time.Sleep(time.Millisecond)
+						peak.Store(max(peak.Load(), h.live+h.garbage.Add(400<<10)))
+					}
+				})
+			}
+			working.Wait()
+			h.garbage.Store(0)
+			assert.Less(t, peak.Load(), int64(limit+2*leastOverrun), p)
+		}
+		time.Sleep(time.Second) // for a collection to end
+	})
 }

@@ -96,3 +96,25 @@ func TestNewsEndsADozeBetweenTwoTicks(t *testing.T) {
 		assert.Equal(t, 1234*time.Millisecond, time.Since(began))
 	})
 }
+
+func TestAChoreIsWokenByTheNearestTickThoughThatIsEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, _ := ticking(t)
+		round.Rest(ctx, 5*round.IdleTick)
+		for asked, lasts := range map[time.Duration]time.Duration{1400 * time.Millisecond: time.Second, 1600 * time.Millisecond: 2 * time.Second} {
+			began := time.Now()
+			round.Rest(ctx, asked)
+			assert.Equal(t, lasts, time.Since(began))
+		}
+	})
+}
+
+// It goes by the real clock, since only there is every timer a little late.
+func TestANapSaysHowLateItsTickWas(t *testing.T) {
+	began := time.Now()
+	ctx, _ := ticking(t)
+	late, live := round.Nap(ctx, round.BusyTick)
+	assert.True(t, live)
+	assert.Positive(t, late)
+	assert.LessOrEqual(t, late, time.Since(began)-round.BusyTick)
+}
