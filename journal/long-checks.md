@@ -38,4 +38,7 @@ The calm check was not run.
 Seed 410771474 passed on 32662158, with the same kinds of faults and no violation. It killed 300 nodes, and all 8,795 alerts that had to fire were sent. The audit took about 15 minutes.
 
 It had six cores of a crowded machine, where the failed run had four. So it does not show that nodes on four full cores now serve again within a minute.
-That build lacks the later fixes of alerts, and the checks that came with them. No hour has been run on those, or with a new seed.
+That build lacks the later fixes of alerts, and the checks that came with them.
+
+A new seed, 775821190, drawn beforehand, then passed on 3012ee29, which has those. It had six cores again and killed 301 nodes. All 8,946 alerts that had to fire were sent, and the audit took 16 minutes.
+That build lacks the repeats of young alerts, sheets and the tick.
