@@ -5,6 +5,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Open
 
+- [ALE-65](ale-65-three-seeds-that-differ.md): three of 2,000 new worlds have a sample that their calm runs lack
 - [chart-1](chart-1-an-autoscaler-leaves-one-pod.md): turning an autoscaler on stops all pods but one
 - [K44](k44-a-flood-gets-others-refused.md): one tenant's flood gets the others' writes refused
 - [K45](k45-tiny-blocks-with-far-times.md): tiny blocks with far times do not merge
