@@ -80,3 +80,10 @@ No answer was found wrong, but 108,346 could not be judged, and two audits were 
   The benchmark's hosts stay with their zone while any ingester in it is up. This is the old unexplained failure, and the run before had escaped it only by its quiet hosts. An ingester's profile is flat: decoding has 38%, gunzip 12%, and the kernel 9%.
 - **A change made it worse.** A starved ingester had been made to take the writes that it could, and answered them with a p99 of 1.2 to 1.5 s in calm.
 - **After the replacement, two shards waited 55 s on one slow node, and nobody flushed meanwhile.** Then flushes, second replicas and merges all began at once, and took the cores from the reads.
+
+## Twenty minutes, and each loss again
+
+Since that run, a node flushes as soon as its own shards are served, slow nodes begin no unserved shard, and the hour is cached only on demand. No run at this scale has lasted past ten minutes.
+
+1. Does the fleet hold for 20 minutes, through the first large merges, with nothing given up and every audit ended?
+2. On that store, with a second load, how long do a lost zone, a lost third and the replacement of all query nodes take now?
