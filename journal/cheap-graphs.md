@@ -20,7 +20,7 @@ The overlap was there for the warning about two senders. I expected to have to k
 So a graph is now kept only while no series has a first sign, which takes six samples, and the scan goes back five spacings of the slowest series. It computes no step for those samples.
 
 Two simpler signs were ruled out by arithmetic. Any uneven spacing is too common, since 5% of the series lack a late scrape. So is any fall of a counter.
-[A sign that spans a silence](bugs/graphs-2-a-dip-after-a-silence.md) is still missed. Series with a source are still never kept, since their labels depend on the whole span.
+That [lost some warnings after a silence](bugs/graphs-3-a-cheaper-refresh-warned-less.md), so a doubtful beginning now has the scan done again. [A very long silence](bugs/graphs-2-a-dip-after-a-silence.md) is still missed. Series with a source are still never kept, since their labels depend on the whole span.
 
 ## Replies
 

@@ -351,4 +351,50 @@ func TestARefreshAfterLateRowsReadsNoFurtherBackThanASheetGoes(t *testing.T) {
 		rows = append(rows, added...)
 		require.LessOrEqual(t, reach(), tail.RecentSpan-15*second)
 	}
+	for scrapes := range 6 { // nor does a counter that begins near zero cost more
+		now += 15 * second
+		added := append(scrape(now, 1, 4), row{labels: labels.FromStrings("__name__", "m", "i", "new"), t: now, f: float64(30 + 10*scrapes)})
+		require.NoError(t, cold.Add(signal.Ref(3+scrapes), writeOf(t, tenant, nil, added...).Chunks))
+		rows = append(rows, added...)
+		require.LessOrEqual(t, reach(), tail.RecentSpan-15*second)
+	}
+}
+
+// steady is a series that is scraped throughout, so that a graph is kept whatever the others do.
+func steady(until int64) (rows []row) {
+	for at := int64(epoch - 60*minute); at < until; at += 15 * second {
+		rows = append(rows, row{labels: labels.FromStrings("__name__", "a_total", "i", "steady"), t: at, f: float64(at - epoch + 60*minute)})
+	}
+	return rows
+}
+
+func TestAKeptGraphWarnsOfADipThatSpansASilence(t *testing.T) {
+	t.Parallel()
+	for _, silence := range []int64{4 * minute, 5 * minute, 9 * minute, 25 * minute} {
+		for _, lowFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(silence/minute, lowFirst), func(t *testing.T) {
+				const stops = epoch + 2*minute
+				end := stops + silence + 3*minute
+				before, after := risingBetween(epoch-60*minute, stops, 15*second, 100_000), risingBetween(stops+silence, end, 15*second, 100_000)
+				if last := len(before) - 1; lowFirst {
+					before[last].f = before[last-1].f - 10
+				} else {
+					after[0].f = before[last].f - 10
+				}
+				require.True(t, warnsAsANewGraphWould(t, "sum(rate(a_total[1m]))", slices.Concat(steady(end), before, after), 15*second, end))
+			})
+		}
+	}
+}
+
+func TestAKeptGraphWarnsOfSlowSendersThatBothBeginLater(t *testing.T) {
+	t.Parallel()
+	for _, every := range []int64{150 * second, 3 * minute, 4 * minute, 10 * minute} {
+		t.Run(fmt.Sprint(every/second), func(t *testing.T) {
+			const begins = epoch + 2*minute
+			end := begins + 5*every
+			rows := slices.Concat(steady(end), risingBetween(begins, end, every, 1000), risingBetween(begins+300, end, every, 1000))
+			require.True(t, warnsAsANewGraphWould(t, "sum(rate(a_total[1m]))", rows, 30*second, end))
+		})
+	}
 }

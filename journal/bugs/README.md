@@ -70,7 +70,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [copies-9](copies-9-a-node-shows-what-a-repair-gave-up.md): a node goes on showing a sample that a repair has given up
 - [drills-3](drills-3-a-copy-that-lacks-a-page.md): a copy that lacks a page of the catalog brings back rows whose deletion was lifted
 - [fifth-3](fifth-3-a-tail-skips-lines-that-are-back.md): a live tail did not send the lines that a retry brings back after a lift
-- [graphs-2](graphs-2-a-dip-after-a-silence.md): a refreshed graph can miss a sign of two senders that spans a silence
+- [graphs-2](graphs-2-a-dip-after-a-silence.md): a refreshed graph can miss a sign of two senders that spans a long silence
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
 - [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
 - [inputs-3](inputs-3-a-deletion-passed-over-older-lines.md): a deletion by a name in another script passed over lines from before the upgrade
@@ -340,6 +340,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [FLE-2](fle-2-ports-used-up.md): a thousand nodes on one machine used up the ports that lead to a slow store
 - [FLE-3](fle-3-a-cut-off-node-was-slow-to-refuse.md): a node that was cut off from a large cluster took up to 5.4 s to send its clients elsewhere
 - [graphs-1](graphs-1-a-kept-graph-loses-a-warning.md): a graph that was asked for again lost the warning about two senders
+- [graphs-3](graphs-3-a-cheaper-refresh-warned-less.md): a refresh without the overlap lost warnings that it had given before
 - [guards-1](guards-1-lz4-overflows-the-stack.md): one lz4 write of 32 KB ends a node
 - [guards-2](guards-2-a-refused-answer-is-built.md): a TraceQL answer that was refused for its size is built anyway
 - [guards-3](guards-3-deletions-pass-every-nodes-memory.md): one tenant's deletions took every node past its memory

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"pail/internal/metrics/sources"
 )
 
 // A dashboard asks for the same graph again and again, a few steps further on. So an aggregation
@@ -20,6 +22,7 @@ import (
 // The answer must also have the warnings of the whole span, and two senders of one series show only in many samples.
 // So a graph is kept only while no series has even the first sign of that, which takes six samples at most (series.Suspect).
 // The scan of the new steps reads far enough back to see such a sign. If it finds one, the whole span is computed.
+// A series that is slower than expected, or may be back from a silence, has the scan done again from much further back.
 
 // Keeper holds what aggregations have kept.
 type Keeper interface {
@@ -59,9 +62,32 @@ type sameness struct {
 	broken   atomic.Bool
 	series   atomic.Int64 // so far
 	spacing  atomic.Int64 // the longest usual one of any series so far
+	// context, unless it is zero, is how long before newFrom a scan of new steps is sure to have begun.
+	context, newFrom int64
 }
 
-var errNotSame = errors.New("a series must be read over the whole span")
+var (
+	errNotSame      = errors.New("a series must be read over the whole span")
+	errShortContext = errors.New("a series must be read from further back")
+)
+
+// hasFewOld reports whether a series has new samples, and too few before them to show every sign. Most such series have just begun.
+func (s *sameness) hasFewOld(count int, time func(i int) int64) bool {
+	return s.context > 0 && (count < signSpacings || time(signSpacings-1) >= s.newFrom) && time(count-1) >= s.newFrom
+}
+
+// checkBeginning fails if the first samples of such a series could go on with a sign that began before the scan.
+func (s *sameness) checkBeginning(t []int64, values []float64, counter bool) error {
+	for i := 1; i < min(len(t), signSpacings); i++ {
+		if spacing := t[i] - t[i-1]; sources.MayBeOneTurn(spacing) || signSpacings*spacing > s.context {
+			return errShortContext
+		}
+	}
+	if counter && len(t) > 1 && t[1] >= s.newFrom && sources.MayEndDip(values[0], values[1]) {
+		return errShortContext
+	}
+	return nil
+}
 
 func (s *sameness) breaks() error {
 	if s.broken.Store(true); s.required {
@@ -141,33 +167,47 @@ func (a *aggregation) key() (key string, ahead int64) {
 
 // extend takes the first steps from what was kept, and computes the rest.
 func (a *aggregation) extend(ctx context.Context, kept *Kept, reused int, sameBefore int64, memory *account) (groups table[span[Cell]], err error) {
-	rest := *a
-	rest.steps = Grid{Start: a.steps.at(reused), Step: a.steps.Step, Steps: a.steps.Steps - reused, After: a.steps.After}
-	a.counting = a.inCounter
-	if rest.compileInput(); rest.input.run == nil {
-		return nil, errNotSame // a subquery has no step there
-	}
-	rest.input.sameness.required = true
-	whole, scanned := a.input.selector, rest.input.selector
-	from := min(sameBefore, kept.maxTime, whole.MaxTime) - min(max(signSpacings*(kept.spacing+kept.spacing/50), minContext), maxContext)
-	scanned.MinTime = max(min(scanned.MinTime, from, whole.MaxTime-minScanned), whole.MinTime)
-	scanned.Wary = true
 	scratch := a.account()
 	defer scratch.release()
-	computed, err := rest.fromLines(ctx, scratch)
+	newFrom := min(sameBefore, kept.maxTime, a.input.selector.MaxTime)
+	reach := min(max(signSpacings*(kept.spacing+kept.spacing/50), minContext), maxContext)
+	computed, err := a.computeFrom(ctx, reused, newFrom, reach, scratch)
+	if errors.Is(err, errShortContext) {
+		computed, err = a.computeFrom(ctx, reused, newFrom, maxContext, scratch)
+	}
 	if err != nil {
 		return nil, err
 	}
 	if slices.ContainsFunc(kept.notes, func(note string) bool { return a.Annotations[note] == nil }) {
 		return nil, errNotSame // there is no telling which steps it was about
 	}
-	a.input.sameness.raiseSpacing(max(kept.spacing, rest.input.sameness.spacing.Load()))
+	a.input.sameness.raiseSpacing(kept.spacing)
 	w := a.worker(ctx, 0)
 	// The later steps go first, so that a group grows once, and by no more than it needs.
 	if err := copySteps(w, &groups, computed, reused, a.steps.Steps, memory); err != nil {
 		return nil, err
 	}
 	err = copySteps(w, &groups, kept.groups, int((kept.grid.Start-a.steps.Start)/a.steps.Step), reused, memory)
+	return groups, err
+}
+
+// computeFrom returns the groups of the steps from one on. Its scan begins at least some reach before the first new sample.
+func (a *aggregation) computeFrom(ctx context.Context, step int, newFrom, reach int64, memory *account) (table[span[Cell]], error) {
+	rest := *a
+	rest.steps = Grid{Start: a.steps.at(step), Step: a.steps.Step, Steps: a.steps.Steps - step, After: a.steps.After}
+	a.counting = a.inCounter
+	if rest.compileInput(); rest.input.run == nil {
+		return nil, errNotSame // a subquery has no step there
+	}
+	same, whole, scanned := rest.input.sameness, a.input.selector, rest.input.selector
+	same.required = true
+	scanned.MinTime = max(min(scanned.MinTime, newFrom-reach, whole.MaxTime-minScanned), whole.MinTime)
+	scanned.Wary = true
+	if reach < maxContext && scanned.MinTime > whole.MinTime {
+		same.context, same.newFrom = reach, newFrom
+	}
+	groups, err := rest.fromLines(ctx, memory)
+	a.input.sameness.raiseSpacing(same.spacing.Load())
 	return groups, err
 }
 

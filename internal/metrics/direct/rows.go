@@ -22,19 +22,33 @@ const maxRowSteps = 64
 type rowSink func(w *worker, family []series.Pair, rows *series.Rows) error
 
 // takeRows is the part of a selector's scan that is for rows.
-func (s *sameness) takeRows(one *series.Series, wary bool) error {
+func (s *sameness) takeRows(one *series.Series, selector *series.Selector) error {
 	rows := one.Rows
 	s.series.Add(int64(len(rows.List)))
 	if !one.AsStored {
 		return s.breaks()
 	}
-	for i := 0; i < len(rows.List) && wary; i++ {
-		if row := rows.List[i]; row.End-row.First >= 5 {
-			t := rows.Times[row.End-5 : row.End]
-			s.noteSpacing([]int64{int64(t[0]), int64(t[1]), int64(t[2]), int64(t[3]), int64(t[4])})
+	var few [signSpacings]int64
+	for i := 0; i < len(rows.List) && selector.Wary; i++ {
+		row := rows.List[i]
+		times := rows.Times[row.First:row.End]
+		if s.hasFewOld(len(times), func(i int) int64 { return rows.Base + int64(times[i]) }) {
+			if err := s.checkBeginning(widen(few[:], rows.Base, times), rows.Values[row.First:row.End], selector.Counter); err != nil {
+				return err
+			}
 		}
+		s.noteSpacing(widen(few[:], rows.Base, times[max(len(times)-len(few), 0):]))
 	}
 	return nil
+}
+
+// widen returns as many of a row's first times as there is room for.
+func widen(room []int64, base int64, times []int32) []int64 {
+	room = room[:min(len(room), len(times))]
+	for i := range room {
+		room[i] = base + int64(times[i])
+	}
+	return room
 }
 
 // rowWindows is what a selector asks of each row.

@@ -47,7 +47,7 @@ func (p *Plan) selector(n *parser.VectorSelector, g Grid, width int64, counter, 
 		columns := newEach[ownColumns](p)
 		return p.store.Scan(ctx, s, func(ctx context.Context, number int, one *series.Series) error {
 			if one.Rows != nil {
-				if err := t.sameness.takeRows(one, s.Wary); err != nil {
+				if err := t.sameness.takeRows(one, &s); err != nil {
 					return err
 				}
 				w := p.worker(ctx, number)
@@ -73,6 +73,11 @@ func (p *Plan) selector(n *parser.VectorSelector, g Grid, width int64, counter, 
 			if c == nil {
 				c = &columns.of(w).Columns
 				if err := columns.of(w).set(one.Floats, memory); err != nil {
+					return err
+				}
+			}
+			if t.sameness.hasFewOld(len(c.Times), func(i int) int64 { return c.Times[i] }) {
+				if err := t.sameness.checkBeginning(c.Times, c.Values(), s.Counter); err != nil {
 					return err
 				}
 			}

@@ -82,13 +82,23 @@ func (r *reading) beginsToLookMixed(s *series.Series) bool {
 		return false
 	}
 	floats := r.pointsOf(s).Floats
-	for i := 1; i+1 < len(floats) && r.Counter; i++ {
-		if isDip(floats, i) {
+	for i := 1; i < len(floats) && r.Counter; i++ {
+		after := floats[i-1].F // the least that would end a dip, however long it takes to come
+		if i+1 < len(floats) {
+			after = floats[i+1].F
+		}
+		if isDip(floats[i-1].F, floats[i].F, after) {
 			return true
 		}
 	}
 	return saws(floats, 2)
 }
+
+// MayEndDip reports whether two values of a counter could follow one with which they make a dip. A counter that begins near zero has none such.
+func MayEndDip(low, after float64) bool { return isDip(after, low, after) }
+
+// MayBeOneTurn reports whether two samples are so close that they could be in pairs, however long the spacings around them are.
+func MayBeOneTurn(spacing int64) bool { return spacing < 1000 }
 
 // endsUnevenly reports whether, among the last few times, a spacing is a tenth longer than the next or shorter.
 func endsUnevenly(t []int64, few int) bool {
@@ -122,7 +132,7 @@ func (r *reading) mayBeInPairs(c *series.Columns) bool {
 	return false
 }
 
-// onlyResets reports whether each fall of a counter lasts, and is too far from the others to be part of a saw.
+// onlyResets reports whether each fall of a counter is seen to last, and is too far from the others to be part of a saw.
 func onlyResets(c *series.Columns) bool {
 	if c.Traits&series.Rising != 0 {
 		return true
@@ -131,7 +141,7 @@ func onlyResets(c *series.Columns) bool {
 	previous := math.MinInt32
 	for i := 1; i < len(values); i++ {
 		if values[i] < values[i-1] {
-			if i-previous <= maxTooth || i+1 < len(values) && values[i+1] >= values[i-1] {
+			if i-previous <= maxTooth || i+1 == len(values) || values[i+1] >= values[i-1] {
 				return false
 			}
 			previous = i
@@ -179,7 +189,7 @@ func alternate(a, b, c int64, times int) bool {
 	switch step := long - short; {
 	case 10*long <= 11*short || distance(a, c) > period/100:
 		return false
-	case period > slowestRhythm && short >= 1000:
+	case period > slowestRhythm && !MayBeOneTurn(short):
 		return false // a sender that is up for two samples, and then down for long
 	case times == 1:
 		return long > 10*short && distance(a, c) <= period/500
@@ -197,15 +207,14 @@ func dips(floats []series.Float) bool {
 	const around = 4
 	for i := 1; i+1 < len(floats); i++ {
 		farAbove := func(f series.Float) bool { return 2*f.F > 3*floats[i].F }
-		if isDip(floats, i) && !slices.ContainsFunc(floats[max(i-around, 0):min(i+around+1, len(floats))], farAbove) {
+		if isDip(floats[i-1].F, floats[i].F, floats[i+1].F) && !slices.ContainsFunc(floats[max(i-around, 0):min(i+around+1, len(floats))], farAbove) {
 			return true
 		}
 	}
 	return false
 }
 
-func isDip(floats []series.Float, i int) bool {
-	before, low, after := floats[i-1].F, floats[i].F, floats[i+1].F
+func isDip(before, low, after float64) bool {
 	return low < before && before <= after && 20*(after-low) < low
 }
 
