@@ -33,7 +33,9 @@ func TestAReplicaThatWasNeverAskedHasTheHourOfWhatTheOtherWas(t *testing.T) {
 			return reads.Load() > 0
 		}
 		serves := func(h *Host) func() bool {
-			return func() bool { return slices.Equal(s.roster().Shards[signal.Metrics][0].Serving, []commit.NodeID{h.ID()}) }
+			return func() bool {
+				return slices.Equal(s.roster().Shards[signal.Metrics][0].Serving, []commit.NodeID{h.ID()})
+			}
 		}
 		graph(first, "m0")
 
