@@ -90,11 +90,22 @@ In the whole fleet's cold start a shard went unflushed for 105 s. So flushes cam
 **That failed on the whole fleet,** on hosts with 15 to 25% of their time stolen. All query nodes were replaced, and 25 s later all but two shards were served. Those two took 55 s, on a node with 57% stolen, and meanwhile nobody flushed.
 Then everything began at once, with 57 epochs behind. Second replicas gave up waiting for flushes of two minutes, and loaded those tails at 500 MB/s. Ingesters stepped in while they were refusing writes. The rules' p99 went back to 13 to 22 s, and had not recovered after 85 s.
 
-Now a node flushes as soon as its own shards are served, unless it is starved. Merges and second replicas wait until its flushes, and their shard's, have caught up.
+Now a node flushes as soon as its own shards are served, unless it is starved. Second replicas wait until its flushes, and their shard's, have caught up. Merges wait until no shard is loading.
 Ingesters leave a shard that is held to its holders, however far behind it is. So a query node that serves and cannot put blocks stops its shards' flushes again, if the other replica cannot either. **This has not run on the fleet.**
 Flushes and warming still have a quarter of a node's cores however many reads wait.
 
 In that cold start, the new owners of a hot shard's parts also waited for a flush by a node that was full. A replica that is refusing scans now declines to be waited for, and the wait for one flush ends after 12 s in place of 30. Neither was measured by itself.
+
+The outage was then played twice more on seven cores, once for each row, on a machine with a load of 70 to 120:
+
+| Build | Outage, s | Backlog at the return, epochs | All served, s | Recovered, s | Writes given up | Read since, GB |
+|---|---|---|---|---|---|---|
+| Flushes, merges and second replicas begin when all is served | 1,800 | under 31 | about 40 | **100** | 0 | 18.7 |
+| As it is now | 600 | 25 | about 30 | 50 | 0 | 10.3 |
+
+In the first, merges took 30% of the full cores while flushes were late, which is why they now come last. The present build has not played 1,800 s.
+That run also counted 3,440 wrong answers, all between seconds 740 and 810, when none of its query nodes was running. Those that it printed came from one dead node's port, which another program must have taken. The second run had an address of its own, and none.
+Both read the segments 15 or 16 times in their worst 10 s: three zones each read a tail of a minute, in 20 s.
 
 ## A backlog that forms all the same
 

@@ -48,7 +48,7 @@ The last row was not kept. Its first 30 s shared the cores with a compiler, but 
 
 [208 nodes on six cores](../recovery-under-load.md#ten-minutes-without-query-nodes), with three times that load, had not served after three minutes. The time grew with the outage, and fell with the spare CPU.
 
-**Second fix.** Ingesters now compact while the query nodes are away, so [no backlog forms](../no-backlog.md). On 21 nodes the rules were quick again 30 s after an outage of ten minutes.
+**Second fix.** Ingesters now compact while the query nodes are away, so [no backlog forms](../no-backlog.md). On 21 nodes the rules were quick again 30 s after an outage of ten minutes, and 50 s in a later run. After thirty minutes they took 100 s.
 `TestNoBacklogFormsWhileEveryQueryNodeIsAway` in lab/sim shows it.
 
 **What is left.** The test below has not been run since. If the ingesters have no CPU to spare, a backlog still forms. The query nodes now [drain it](../no-backlog.md#a-backlog-that-forms-all-the-same) and refuse no write for it, but slowly: with 399 epochs, on full and partly stolen cores, the rules were quick again after 330 s.
