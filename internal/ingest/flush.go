@@ -101,8 +101,12 @@ func (w *Writer) AwaitRoom(ctx context.Context) error {
 		eased := w.eased.Next()
 		outcome := w.judge()
 		declines := outcome.Declined || w.draining
+		wait := stuckAfter
+		if left := w.overbookedFor(); left > 0 { // that ends with time alone, and no other sender looks meanwhile
+			wait = min(max(left, turnGap), wait)
+		}
 		w.mu.Unlock()
-		if !declines || wasUnable && outcome.Unable == 0 || !round.Wait(ctx, eased, stuckAfter) {
+		if !declines || wasUnable && outcome.Unable == 0 || !round.Wait(ctx, eased, wait) {
 			return context.Cause(ctx)
 		}
 		wasUnable = outcome.Unable > 0
@@ -118,14 +122,17 @@ func (w *Writer) judge() Outcome {
 		return Outcome{Declined: true, Unable: stuck}
 	}
 	full := w.boarded.size+w.uploading > w.fullBatch()*3/2 || w.used > w.BufferBytes
-	return Outcome{Declined: full || w.overbooked() || w.grounded()}
+	return Outcome{Declined: full || w.overbookedFor() > 0 || w.grounded()}
 }
 
-// overbooked reports whether this node's link is busy, and has over an interval's worth
-// to upload, while the next of the crew is only a beat away. w.mu must be held.
-func (w *Writer) overbooked() bool {
+// overbookedFor returns, if it is positive, for how much longer this node's link is busy and has over
+// an interval's worth to upload, while the next of the crew is only a beat away. w.mu must be held.
+func (w *Writer) overbookedFor() time.Duration {
 	busy := w.linkBusy()
-	return busy > 0 && w.Zone.Crew().Size > 1 && busy+w.uploadTime(w.boarded.size) > max(w.FlushInterval, DefaultInterval)
+	if busy == 0 || w.Zone.Crew().Size <= 1 {
+		return 0
+	}
+	return min(busy, busy+w.uploadTime(w.boarded.size)-max(w.FlushInterval, DefaultInterval))
 }
 
 // linkIsFull reports whether one more segment would only slow those of small writes that this member of a crew is uploading. w.mu must be held.

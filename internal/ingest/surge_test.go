@@ -95,3 +95,9 @@ func TestAFullLoadThatStartsAtOnceIsHandedOverHardlyMoreThanOnce(t *testing.T) {
 	assert.Less(t, handed, 1.08)
 	assert.Less(t, waits[len(waits)*99/100], time.Second)
 }
+
+// Sixty senders offer just what six links can carry. A flusher then has room again some time before an upload ends.
+func TestSendersThatWaitTheirTurnsKeepNarrowLinksFull(t *testing.T) {
+	o := offer(t, 60, 120e6, network{speed: 20e6, hosts: 6}, calm)
+	assert.Greater(t, float64(o.acknowledged), 0.9*loadSeconds*loadWrites)
+}
