@@ -106,6 +106,27 @@ func TestAMetricThatNobodyAsksForTakesAThirdOfTheMemory(t *testing.T) {
 	assert.Less(t, held(false), held(true)/3)
 }
 
+func TestIdleSeriesThatNobodyAsksForLeaveMemory(t *testing.T) {
+	t.Parallel()
+	now := int64(epoch)
+	tail := newAt(&now).NewTail(keys.All, nil)
+	advance := func(rows []row) int64 {
+		require.NoError(t, tail.Add(0, writeOf(t, tenant, nil, rows...).Chunks))
+		tail.Trim(t.Context(), signaltest.CompactedBelow(1))
+		now += 10 * minute
+		return tail.Bytes()
+	}
+	var sizes []int64
+	for i := range 60 {
+		sizes = append(sizes, advance(scrape(now, 200*i, 200*i+400)))
+	}
+	require.Less(t, slices.Max(sizes[40:]), slices.Max(sizes[:20])*5/4)
+	for range 10 {
+		advance(nil)
+	}
+	require.Zero(t, tail.Bytes())
+}
+
 func TestAnotherTenantsQueriesCacheNothing(t *testing.T) {
 	b := newBench(t, nil)
 	b.scrapeFor(1, 3, "m")
@@ -313,6 +334,26 @@ func TestAListingOfEverythingWaitsForTheHourAndReadsNoBlock(t *testing.T) {
 		synctest.Wait()
 		require.NoError(t, extend(t.Context(), tail, blocks))
 		listing.Wait()
+	})
+}
+
+func TestAListingDoesNotWaitForAnAskingThatHasEnded(t *testing.T) {
+	blocks := flushEachMinute(t, 1, func(at int64) []row { return scrape(at-69*minute, 0, 3) })
+	synctest.Test(t, func(t *testing.T) {
+		now := int64(epoch)
+		tail := newAt(&now).NewTail(keys.All, blocks)
+		require.NoError(t, warm(t.Context(), tail, blocks))
+		var names []string
+		go func() {
+			c := query.Client{Scanner: onePiece{tail: tail, blocks: blocks, warming: true}, Hasher: hasher, Tenant: tenant}
+			names, _ = c.LabelValues(t.Context(), query.Match{MinTime: epoch - 2*hour, MaxTime: epoch}, "__name__")
+		}()
+		synctest.Wait()
+		now += 2 * minute // the tail has nothing of the tenant, and the blocks no longer have anything of the hour
+		tail.Trim(t.Context(), signaltest.CompactedBelow(0))
+		require.NoError(t, extend(t.Context(), tail, blocks))
+		synctest.Wait()
+		assert.Equal(t, []string{"m"}, names)
 	})
 }
 

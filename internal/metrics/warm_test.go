@@ -204,6 +204,27 @@ func TestWarmingAgainLoadsOnlyThePointsThatMayBeMissing(t *testing.T) {
 	assert.Equal(t, loaded(0), loaded(2))
 }
 
+func TestTheHourIsLoadedWithoutTheMinutesThatAreCachedAlready(t *testing.T) {
+	t.Parallel()
+	rows := scrapeOf("m", epoch-30*minute, 0, 20)
+	for at := int64(epoch); at > epoch-5*minute; at -= second {
+		rows = append(rows, scrapeOf("m", at, 0, 20)...)
+	}
+	blocks := flushEachMinute(t, 1, func(int64) []row { return rows })
+	tail := atEpoch().NewTail(keys.All, blocks)
+	require.NoError(t, warm(t.Context(), tail, blocks))
+	recent := tail.Bytes()
+	const text = "sum(count_over_time(m[1h]))"
+	piece := onePiece{tail: tail, blocks: allUnreadable(blocks)}
+	_, err := evaluate(t.Context(), piece, text, epoch)
+	require.ErrorIs(t, err, errUnreadable)
+	require.NoError(t, extend(t.Context(), tail, blocks))
+	count, err := evaluate(t.Context(), piece, text, epoch)
+	require.NoError(t, err)
+	assert.EqualValues(t, len(rows), count)
+	assert.Less(t, tail.Bytes(), recent*9/8)
+}
+
 // manyGroups returns rows of 70 names, which fill more row groups than that.
 func manyGroups(at int64) (rows []row) {
 	job := strings.Repeat("j", 30_000)
@@ -233,6 +254,29 @@ func TestEachRangeOfNamesIsServedFromMemoryOnceItIsLoaded(t *testing.T) {
 	count, err = cached(`{__name__=~"m.+"}`)
 	require.NoError(t, err)
 	assert.EqualValues(t, 2*7000-37, count)
+}
+
+func TestALoadThatFailsHalfwayDoesNotRepeatTheNamesThatItHasFinished(t *testing.T) {
+	t.Parallel()
+	blocks := flushEachMinute(t, 1, func(at int64) []row { return manyGroups(at - 20*minute) })
+	loaded := func(fails bool) int64 {
+		tail := atEpoch().NewTail(keys.All, blocks)
+		require.NoError(t, warm(t.Context(), tail, blocks))
+		cached := func(name string) error {
+			_, err := evaluate(t.Context(), onePiece{tail: tail, blocks: allUnreadable(blocks)}, "sum(count_over_time("+name+"[1h]))", epoch)
+			return err
+		}
+		require.ErrorIs(t, cached(`{__name__=~"m01|m69"}`), errUnreadable)
+		if fails { // with little memory the names are loaded one after the other
+			require.ErrorIs(t, extend(within(t.Context(), 1<<20), tail, []signal.Block{&failsLater{Block: blocks[0], reads: 1}}), errUnreadable)
+			require.NoError(t, cached("m01"))
+			require.ErrorIs(t, cached("m69"), errUnreadable)
+		}
+		require.NoError(t, extend(t.Context(), tail, blocks))
+		require.NoError(t, cached("m69"))
+		return tail.Bytes()
+	}
+	assert.Equal(t, loaded(false), loaded(true))
 }
 
 // failsLater is a block whose rows can be read only a few times.

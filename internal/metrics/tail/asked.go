@@ -267,6 +267,7 @@ func (t *Tail) endAskings() {
 		t.askings.endings.Add(1)
 		t.askings.mu.Unlock()
 		t.bytes.Add(-a.bytes())
+		a.GiveUp() // no Loader will find it, and scans may be waiting
 	}
 }
 
