@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
 	"pail/internal/delivery"
@@ -42,14 +41,7 @@ func (c *Cluster) serveAnnounce(ctx context.Context, r *wire.Reader, reply func(
 	outline := commit.Record{ID: commitOf(in.Commit), Entries: in.Outline}
 	source := c.Courier.Source(delivery.Announcement{Outline: outline, Flusher: nodeOf(in.Flusher), Zone: in.Zone})
 	done := c.Shards.Announced(outline.ID, metered{source, c.pressure})
-	round.Wait(ctx, done, maxLag)
-	behind := true
-	select {
-	case <-done:
-		behind = false
-	default:
-	}
-	out.Lagging = c.lagging(behind)
+	out.Lagging = c.lagging(c.pressure.arrivals.await(ctx, done))
 	out.Outrunning = c.outrunning()
 	return reply(appendFrame(nil, &out, nil))
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pail/internal/base/refusal"
@@ -21,12 +22,13 @@ import (
 // names the tenants that cause its trouble in its replies to announcements, and the flusher passes
 // that on in its answers to hand-overs. There are two kinds of trouble:
 //
-//   - Most query nodes are behind with a commit, or keep up only by making the writers' own reads wait, or flushes
+//   - Most query nodes are behind with the commits, or keep up only by making the writers' own reads wait, or flushes
 //     that should not wait. Those tenants' writes are slowed, for as long as the news keeps coming.
 //   - One is short of room for rows that wait to be flushed. Those tenants' writes are refused. That
 //     may stop the news, so each ingester asks the query node itself, until it names them no more.
 type pressure struct {
-	rates *sched.Rates // of the rows that come to this query node
+	rates    *sched.Rates // of the rows that come to this query node
+	arrivals arrivals
 
 	mu       sync.Mutex
 	slowed   map[string]time.Time
@@ -38,6 +40,24 @@ func newPressure() *pressure {
 	return &pressure{
 		rates: sched.NewRates(), slowed: map[string]time.Time{},
 		refused: map[string]commit.Writer{}, watching: map[commit.NodeID]bool{},
+	}
+}
+
+// arrivals counts the commits that have been announced to this query node, and those of the last maxLag that it still lacks.
+type arrivals struct{ announced, awaited atomic.Int64 }
+
+// await waits up to maxLag for an announced commit, and reports whether this node is behind: it lacks that one,
+// and most of those that were announced since. If it has those, it is the commit's source that is slow, and fewer writes would not help.
+func (a *arrivals) await(ctx context.Context, done <-chan struct{}) (behind bool) {
+	before := a.announced.Add(1) - 1
+	a.awaited.Add(1)
+	defer a.awaited.Add(-1)
+	round.Wait(ctx, done, maxLag)
+	select {
+	case <-done:
+		return false
+	default:
+		return 2*a.awaited.Load() > a.announced.Load()-before
 	}
 }
 
