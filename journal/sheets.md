@@ -28,6 +28,7 @@ A void commit or an eviction drops 512 rows and not the family, and one scan may
 - **`sources/ordinary.go` says which rows that package would pass unchanged.** The first guess was evenly spaced rows. But with 1% of scrapes 75 s late, 5% of rows have a gap, so the test is now that no three spacings alternate.
 - **Credits** weigh askings against writes, with no timer: one for each series that a scan visits, less one for each point. A sheet costs three, which is about what making it takes.
 - **The budget is a fixed quarter of the caches' memory,** which the cache of blocks loses even on a node without metrics. An equal share would have halved that.
+  [A tenant's share](bugs/sheets-1-one-tenant-took-all-the-room.md) goes by what is still free.
 
 ## What each change gains
 

@@ -114,6 +114,36 @@ func TestSheetsStayWithinTheirBudget(t *testing.T) {
 	require.Zero(t, sheets.Bytes())
 }
 
+func TestOneTenantLeavesAnotherRoomForSheets(t *testing.T) {
+	t.Parallel()
+	const other, few = "other", 20
+	b := newAskedBench(t, 4096)
+	b.rounds(30, 2)
+	askOther := func() [3]float64 {
+		return b.paths(func() {
+			statement, err := query.Parse(query.Query{Text: "sum(m)", Start: b.now, End: b.now})
+			require.NoError(t, err)
+			_, err = query.Client{Scanner: b.Scanner(other), Hasher: hasher, Tenant: other}.Evaluate(t.Context(), statement)
+			require.NoError(t, err)
+		})
+	}
+	sheets := SheetsOf(b.sig)
+	sheets.Resize(sheets.Bytes() * 11 / 10)
+	_, err := b.Commit(writeOf(t, other, nil, scrape(b.now, 0, few)...))
+	require.NoError(t, err)
+	for range 5 {
+		askOther()
+	}
+	require.Equal(t, [3]float64{few, 0, 0}, askOther(), "the large tenant came first")
+
+	b.now += second
+	b.valueNow("sum(m)")
+	budget := sheets.Bytes() / 2
+	sheets.Resize(budget)
+	require.LessOrEqual(t, sheets.Bytes(), budget)
+	require.Equal(t, [3]float64{few, 0, 0}, askOther(), "the large tenant asked last")
+}
+
 func TestTheSheetsOfATailThatHasEndedAreFreed(t *testing.T) {
 	b := newAskedBench(t, 10)
 	b.rounds(2, 4)

@@ -696,6 +696,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [series-6](series-6-an-import-joins-senders-that-take-turns.md): an import from another Pail joins senders that had a series by turns
 - [series-7](series-7-an-import-hides-a-recorded-label.md): an import from another Pail hides a sender's id that a rule has recorded
 - [series-9](series-9-a-later-failover-drops-an-earlier-sample.md): a pair's count differs between a graph and an instant query
+- [sheets-1](sheets-1-one-tenant-took-all-the-room.md): one tenant took all the room for sheets
 - [shippers-1, shippers-2, shippers-3, shippers-12](shippers-1-an-import-from-another-pail.md): an import from another Pail stored what a query shows
 - [shippers-10](shippers-10-a-purge-keeps-the-wrong-line.md): a purge keeps the wrong line of an older copy
 - [shippers-11](shippers-11-a-reset-at-a-failover.md): a reset at a pair's failover doubles or erases a rise

@@ -95,7 +95,7 @@ func (t *Tail) PinWithSheets(ctx context.Context, v signal.View, f *series.Filte
 	if slices.ContainsFunc(p.groups, func(g pinnedGroup) bool { return g.view != 0 && g.strands == series.Keyed }) {
 		p.knownFrom = max(loaded, t.knownFrom(v, p))
 	}
-	if err := t.makeSheets(ctx, p.earned); err != nil {
+	if err := t.makeSheets(ctx, v.Tenant, p.earned); err != nil {
 		p.Release()
 		return nil, err
 	}

@@ -33,6 +33,8 @@ type sheet struct {
 	paired bool   // it also has the margin with which the series of a pair are read
 	// madeFrom is what from was at first.
 	madeFrom int64
+	// tenantBytes counts all sheets of its tenant.
+	tenantBytes *atomic.Int64
 
 	dropped atomic.Bool
 	asked   atomic.Int64
@@ -350,7 +352,11 @@ func (s *sheet) count() {
 	}
 	grown := int64(bytes) - s.counted
 	s.counted = int64(bytes)
-	if grown != 0 && s.all.bytes.Add(grown) > s.all.limit.Load() {
+	if grown == 0 {
+		return
+	}
+	s.all.bytes.Add(grown)
+	if !s.all.allows(s.tenantBytes.Add(grown), keepShare) {
 		s.free()
 	}
 }
@@ -365,6 +371,7 @@ func (s *sheet) free() {
 	s.drop()
 	s.takeInbox()
 	s.all.bytes.Add(-s.counted)
+	s.tenantBytes.Add(-s.counted)
 	s.counted = 0
 	s.rows, s.times, s.values, s.lacks, s.live, s.strands, s.classes = nil, nil, nil, nil, nil, nil, nil
 }

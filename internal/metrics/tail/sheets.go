@@ -3,6 +3,7 @@ package tail
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,10 @@ const (
 // rowsAtOnce bounds the sheets that one scan makes, which then take it some 30 ms.
 const rowsAtOnce = 32 * groupSize
 
+// A tenant's sheets may take so many times the memory that is still free, so that it always leaves some to the others.
+// The first is for making one. It leaves room for them to grow, so that none is made only to be dropped.
+const makeShare, keepShare = 7, 15
+
 // Sheets is the memory for the sheets of all a node's tails. See sheet.
 type Sheets struct {
 	limit, bytes atomic.Int64
@@ -35,6 +40,8 @@ type Sheets struct {
 
 	mu   sync.Mutex
 	list []*sheet // in which none leads to its tail, since a tail ends without notice
+	// byTenant has the bytes of each tenant that has a sheet in the list.
+	byTenant map[string]*atomic.Int64
 
 	made atomic.Int64
 	// These count the series that scans have taken from sheets at once, from sheets one by one, and from runs and logs.
@@ -43,12 +50,13 @@ type Sheets struct {
 
 // NewSheets has a small budget until Resize is called.
 func NewSheets() *Sheets {
-	all := new(Sheets)
+	all := &Sheets{byTenant: map[string]*atomic.Int64{}}
 	all.limit.Store(64 << 20)
 	return all
 }
 
-// Resize sets the most memory that sheets may hold. Those go first that were asked for longest ago.
+// Resize sets the most memory that sheets may hold. Those go first that were asked for longest ago,
+// of the tenants that have more than an equal share.
 func (all *Sheets) Resize(bytes int64) {
 	all.limit.Store(bytes)
 	if all.Bytes() <= bytes {
@@ -59,12 +67,16 @@ func (all *Sheets) Resize(bytes int64) {
 		asked int64
 	}
 	var sheets []aged
+	tenants := map[*atomic.Int64]bool{}
 	for _, s := range all.listed() {
 		sheets = append(sheets, aged{s, s.asked.Load()})
+		tenants[s.tenantBytes] = true
 	}
 	slices.SortStableFunc(sheets, func(a, b aged) int { return cmp.Compare(a.asked, b.asked) })
 	for i := 0; i < len(sheets) && all.Bytes() > bytes; i++ {
-		sheets[i].lockAndFree()
+		if sheets[i].tenantBytes.Load() > bytes/int64(len(tenants)) {
+			sheets[i].lockAndFree()
+		}
 	}
 }
 
@@ -86,8 +98,44 @@ func (all *Sheets) Register(to prometheus.Registerer) {
 	}
 }
 
-// hasRoom leaves some for the sheets to grow, so that none is made only to be dropped.
-func (all *Sheets) hasRoom() bool { return all.Bytes() < all.limit.Load()/8*7 }
+// allows reports whether a tenant that has some bytes is within a share.
+func (all *Sheets) allows(own, share int64) bool { return own/share < all.limit.Load()-all.Bytes() }
+
+func (all *Sheets) hasRoom(tenant string) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	var own int64
+	if bytes := all.byTenant[tenant]; bytes != nil {
+		own = bytes.Load()
+	}
+	return all.allows(own, makeShare)
+}
+
+// enlist makes a new sheet one of a tenant's.
+func (all *Sheets) enlist(s *sheet, tenant string) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.byTenant[tenant] == nil {
+		all.byTenant[tenant] = new(atomic.Int64)
+	}
+	s.tenantBytes = all.byTenant[tenant]
+	all.list = append(all.list, s)
+}
+
+// forget takes some sheets off the list, and the tenants that have no other.
+func (all *Sheets) forget(freed map[*sheet]bool) {
+	if len(freed) == 0 {
+		return
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.list = slices.DeleteFunc(all.list, func(s *sheet) bool { return freed[s] })
+	used := map[*atomic.Int64]bool{}
+	for _, s := range all.list {
+		used[s.tenantBytes] = true
+	}
+	maps.DeleteFunc(all.byTenant, func(_ string, bytes *atomic.Int64) bool { return !used[bytes] })
+}
 
 func (all *Sheets) listed() []*sheet {
 	all.mu.Lock()
@@ -116,9 +164,7 @@ func (t *Tail) trimSheets(ctx context.Context, fate func(signal.Ref) signal.Fate
 			freed[s] = true
 		}
 	}
-	t.sheets.mu.Lock()
-	t.sheets.list = slices.DeleteFunc(t.sheets.list, func(s *sheet) bool { return freed[s] })
-	t.sheets.mu.Unlock()
+	t.sheets.forget(freed)
 	t.awaitAsking()
 }
 
@@ -150,9 +196,9 @@ type groupOf struct {
 }
 
 // makeSheets makes some of those that groups have earned. The scans that come later use them.
-func (t *Tail) makeSheets(ctx context.Context, earned []groupOf) error {
-	for rows := 0; len(earned) > 0 && rows < rowsAtOnce && t.sheets.hasRoom(); earned = earned[1:] {
-		rows += t.makeSheet(earned[0].family, earned[0].group)
+func (t *Tail) makeSheets(ctx context.Context, tenant string, earned []groupOf) error {
+	for rows := 0; len(earned) > 0 && rows < rowsAtOnce && t.sheets.hasRoom(tenant); earned = earned[1:] {
+		rows += t.makeSheet(tenant, earned[0].family, earned[0].group)
 		if err := sched.Yield(ctx); err != nil {
 			return err
 		}
@@ -161,15 +207,13 @@ func (t *Tail) makeSheets(ctx context.Context, earned []groupOf) error {
 }
 
 // makeSheet returns the number of its rows.
-func (t *Tail) makeSheet(f *family, g *group) int {
+func (t *Tail) makeSheet(tenant string, f *family, g *group) int {
 	now := t.now()
 	s := &sheet{all: t.sheets, tail: t.number, from: now - RecentSpan}
 	s.asked.Store(now)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t.sheets.mu.Lock() // before the log is copied, so that no Trim passes over the sheet
-	t.sheets.list = append(t.sheets.list, s)
-	t.sheets.mu.Unlock()
+	t.sheets.enlist(s, tenant) // before the log is copied, so that no Trim passes over the sheet
 	copied, attached := s.attach(f, g)
 	if !attached {
 		s.drop()
