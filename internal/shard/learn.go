@@ -9,6 +9,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/sched"
 	"pail/internal/signal"
+	"pail/internal/store/bucket"
 )
 
 // Some tails cache their older rows only of what scans have asked for. Reads may come to any replica at any moment, so each
@@ -84,7 +85,7 @@ func (s *Server) learn(r *replica) {
 func (s *Server) extend(r *replica, l signal.Learner) bool {
 	defer s.logSlow("loaded the older rows that were asked for", r, time.Now())
 	defer r.recount()
-	ctx, task := sched.Start(r.life, sched.LongRead, "")
+	ctx, task := sched.Start(bucket.WithLimit(r.life, bucket.JobLimit), sched.LongRead, "") // scans wait for it until it fails
 	defer task.End()
 	err := r.whileMemoryLasts(ctx, func(ctx context.Context) error {
 		return l.Extend(ctx, func() []signal.Block { return r.oldest().open(s.Blocks.Open) })

@@ -14,6 +14,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/signal"
+	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 )
 
@@ -21,6 +22,8 @@ import (
 type learningSignal struct {
 	*fakeSignal
 	wanted chan struct{}
+	// hangs makes each Extend end as a call does that the bucket never answers.
+	hangs bool
 
 	mu      sync.Mutex
 	learnt  []string
@@ -51,7 +54,15 @@ type learningTail struct {
 
 func (t learningTail) Wanted() <-chan struct{} { return t.of.wanted }
 
-func (t learningTail) Extend(context.Context, func() []signal.Block) error { return t.meet("Extend") }
+func (t learningTail) Extend(ctx context.Context, _ func() []signal.Block) error {
+	if !t.of.hangs {
+		return t.meet("Extend")
+	}
+	call, cancel := bucket.Limited(ctx, 0)
+	defer cancel()
+	<-call.Done()
+	return errors.Join(t.meet("Extend"), call.Err())
+}
 
 func (learningTail) Askings() []byte { return []byte("own") }
 
@@ -145,6 +156,25 @@ func TestOlderRowsAreLoadedAgainAfterAFailure(t *testing.T) {
 		require.EqualValues(t, 1, tries.Load(), "but not at once")
 		time.Sleep(10 * reviewEvery)
 		require.EqualValues(t, 3, tries.Load())
+	})
+}
+
+// Scans wait for the older rows until their loading fails.
+func TestLoadingOlderRowsFailsWhenTheBucketDoesNotAnswer(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		var ended atomic.Bool
+		l := g.learning()
+		l.hangs = true
+		g.signal.meet = func(method string) error {
+			if method == "Extend" {
+				ended.Store(true)
+			}
+			return nil
+		}
+		g.start()
+		l.wanted <- struct{}{}
+		time.Sleep(bucket.JobLimit.Timeout + time.Second)
+		require.True(t, ended.Load())
 	})
 }
 

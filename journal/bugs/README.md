@@ -351,6 +351,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [guards-8](guards-8-rules-that-could-not-be-listed.md): rules that the ruler API had accepted could not be listed by it
 - [guards-9](guards-9-rule-files-compiled-unpaid.md): rule files compiled their regular expressions unpaid
 - [hour-1](hour-1-a-listing-waits-for-an-ended-asking.md): a listing waited for a load that would never begin
+- [hour-2](hour-2-a-load-without-a-limit.md): while the bucket hung, a metric's first graph waited for its whole timeout
 - [import-1](import-1-the-box-misses-an-id-with-a-hex-part.md): the box misses a request id that has a long hexadecimal part
 - [import-10](import-10-more-that-an-import-passes-over.md): an import passes over linked blocks, a folder named `thanos`, and a repeated label
 - [import-11](import-11-a-shared-client-keeps-reconnecting.md): a shared Go client opens a connection for most writes
