@@ -61,6 +61,11 @@ A write took 400 to 850 ns a sample with sheets and without. The inbox is about 
   At 0.02 the first version took the rules' median from 13.9 to 8.5 ms, and their p99 from 160 to 97, but its worst 10 s from 280 to 332. At 0.025 the last one had 203 ms in its worst 10 s after the first 20, on 0.71 of that core.
   In the first 15 s, `Add` took 58% of the query nodes' CPU, most of it to find and create series. That is the next bottleneck, and then the flush.
 
+## On the whole fleet
+
+300 sheets a second were still being made after a minute, which looked like waste. It was the first filling, since a family that is asked for only a little more often than it is written takes minutes to earn one.
+From second 70 to 110 the rate fell from 460 to 90, while the memory grew from 1.3 to 1.6 GB, and the series read without a sheet fell from 9% to 5%.
+
 ## Checks
 
 `TestSheetsChangeNoAnswer` compares a replica that has sheets with one that has none, and with Prometheus's engine. It found at once that a query which names the replica label lost the second server.
