@@ -3,6 +3,7 @@ package rules
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"pail/internal/base/refusal"
@@ -47,8 +48,10 @@ func (p *pass) makeUp(ctx context.Context) error {
 			break
 		}
 		p.templates = p.newExpander()
-		for _, r := range p.rulesAt(text, at) {
-			if p.state.Rules[r.key].Owed != at || p.stuck[r.key] || p.latest.textFor(r.key, at) != text {
+		rules := slices.DeleteFunc(p.rulesAt(text, at), func(r *Rule) bool { return p.latest.textFor(r.key, at) != text })
+		p.endAbsences(rules, at, at)
+		for _, r := range rules {
+			if p.state.Rules[r.key].Owed != at || p.stuck[r.key] {
 				continue
 			}
 			if err := p.turn(ctx, r, at); err != nil {

@@ -138,6 +138,7 @@ func (p *pass) evaluate(ctx context.Context, at int64) error {
 	if p.until-at < sourceTimeout.Milliseconds() && slices.ContainsFunc(rules, mustWait) {
 		return errWaiting
 	}
+	p.endAbsences(rules, at, 0)
 	p.templates = p.newExpander()
 	kept := p.hasText(at)
 	if !kept && len(rules) == 0 {

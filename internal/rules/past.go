@@ -417,6 +417,22 @@ func (p *pass) endAbsent(key string, result *Result, at int64, end func()) {
 	}
 }
 
+// endAbsences is endAbsent for those of some rules whose Owed is as given. It comes before any of
+// them is evaluated for the row time, since a rule may read the series of one that stands after it.
+func (p *pass) endAbsences(rules []*Rule, at, owed int64) {
+	if len(p.latest.past) == 0 {
+		return
+	}
+	for _, r := range rules {
+		if result := p.state.Rules[r.key]; result.Owed == owed {
+			p.endAbsent(r.key, &result, at, func() {
+				p.end(&Rule{key: r.key, removed: true}, &result, at)
+				p.state.Rules[r.key] = result
+			})
+		}
+	}
+}
+
 // endWhilePaused ends the rules that were removed from a paused group, since their series would stay in sight until it went on.
 func (p *pass) endWhilePaused(ctx context.Context) error {
 	next := p.latest.next(p.state.At)

@@ -237,7 +237,7 @@ func (run *rerun) limit(t *track) int64 {
 
 // step makes a track's next evaluation. One that fails for its rows changes nothing, as in a pass.
 func (run *rerun) step(ctx context.Context, t *track, limit int64) error {
-	p, at := t.pass, t.next
+	p, at, before := t.pass, t.next, t.result.Last
 	text := t.group.textAt(at)
 	r := text.rule(t.key)
 	if p.group != text {
@@ -265,7 +265,24 @@ func (run *rerun) step(ctx context.Context, t *track, limit int64) error {
 	if err != nil && at <= run.done {
 		run.failed = append(run.failed, lossAt(at, reasonReplay, errReplay(err)))
 	}
-	return run.observe(t, at)
+	err = run.observe(t, at)
+	run.endWithStay(t, before, at)
+	return err
+}
+
+// endWithStay is for a rule that left its group after one evaluation, and was back for the next. An episode that this has not
+// found again ended when the rule left, as far as the group goes. The times between are those of an ancestor, or of no rule.
+func (run *rerun) endWithStay(t *track, before, at int64) {
+	texts := t.group.past[t.group.placeOf(before):t.group.placeOf(at)]
+	away := slices.IndexFunc(texts, func(text *Group) bool { return text.rule(t.key) == nil })
+	if before == 0 || away <= 0 {
+		return
+	}
+	for _, i := range run.open {
+		if e := &run.episodes[i]; e.from <= before && e.to == at {
+			e.to = min(at, texts[away-1].lastRow()+1)
+		}
+	}
 }
 
 // settleIn gives a track what its rule, which may be nil, has brought from other groups, or else what is stored of it.

@@ -1,14 +1,19 @@
-# ALE-65: three of 2,000 new worlds have a sample that their calm runs lack
+# ALE-65: a rule that left its group and came back paged again, or recorded a sample too many
 
-Status: open
+Status: fixed
 
-**Found by** a sweep of `internal/rules/oracle` from seed 84000000. No world of it lost a page.
+**Found by** a sweep of `internal/rules/oracle` from seed 84000000, in 3 of 2,000 worlds. No world of it lost a page.
 
-**How it shows.** In 84000616 and 84000901, whose edits race, `ALERTS` gets a late episode though no row was late. In 84000637 a recorded series has one sample too many. Each world has one node.
-Each fails in 3 runs of 3, and did so before young alerts were repeated every 10 s.
+**How it showed.** In 84000616 and 84000901 a group is renamed while an alert fires, and later gets its name back. The alert, which had ended in between, paged again with `pail_doubt`, though no row was late.
+In 84000637 a group is deleted while a higher offset has paused it, and is loaded again. A rule then recorded one sample of an alert that had ended with the deletion.
 
-**Cause.** It was not looked into, and no fix was tried.
+**Cause.** There were two, both in the product and neither in the judge.
 
-**Test.** `TestBugRareSeedsAgreeWithTheirCalmRuns` is marked.
+1. A replay takes an episode to last until its rule's next evaluation in that group. For a rule that was away, that is its return, so the episode seemed longer than the ledger had it.
+2. A rule's series from before its absence were ended at its own first turn. A rule that stands before it and reads them had its turn first.
 
-**Cost.** None.
+**Fix.** An episode that the first evaluation after the return does not find again ends where the rule left. And a pass ends all absences before it evaluates any rule for that time.
+
+**Test.** The three seeds are in `TestSeedsThatOnceDisagreedAgree`.
+
+**Cost.** A group that has earlier texts looks for absences twice in each evaluation.

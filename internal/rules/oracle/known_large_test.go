@@ -40,12 +40,3 @@ func TestBugRareBakeriesAgreeWithTheReference(t *testing.T) {
 		report(t, judgeByReference(t, drawBakery(seed)))
 	}
 }
-
-func TestBugRareSeedsAgreeWithTheirCalmRuns(t *testing.T) {
-	if known.Bug(t, "ALE-65", `a late episode without late rows|samples differ from the calm run`) {
-		return
-	}
-	for _, seed := range []uint64{84000616, 84000637, 84000901} {
-		demand(t, draw(seed))
-	}
-}

@@ -53,6 +53,8 @@ func TestSeedsThatOnceDisagreedAgree(t *testing.T) {
 		"a node that woke caught up with its old rules":                    {9003582},
 		"a node held an alert whose end its rival had sent":                {10000038},
 		"an end was lost on its way over a bridge":                         {11000839, 11000982},
+		"a replayed episode lasted until its rule came back":               {84000616, 84000901},
+		"a rule that came back read a later one's unended series":          {84000637},
 	} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
