@@ -343,17 +343,59 @@ func TestARestoreSaysThatItsStoreAsksForNoCredentials(t *testing.T) {
 }
 
 // The old prefix was emptied and restored into, while an old node was frozen just before it put a record.
-func TestBugARecordOfAFrozenOldNodeDoesNotDamageARestoredStore(t *testing.T) {
-	if known.Bug(t, "restores-1", `ends at slot \d+, and slot \d+ is taken`) {
+func TestARecordOfAFrozenOldNodeDoesNotDamageARestoredStore(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		rows := r.fill()
+		r.backUp(backup.Options{})
+		restored := r.restoreUnderFrozenWriter()
+		assert.Equal(t, rows, r.open(r.connect(restored.Bucket)).Rows())
+
+		erase(t, restored, catalog.CheckpointKey)
+		salvaged := r.empty()
+		result, err := r.trySalvage(t.Context(), restored, salvaged)
+		require.NoError(t, err)
+		assert.Equal(t, rows, r.open(salvaged).Rows())
+		for _, step := range result.Salvage {
+			assert.Empty(t, step.Losses)
+			assert.False(t, step.UnknownLosses)
+		}
+	})
+}
+
+// restoreUnderFrozenWriter returns a restored store in which a later record of the old one has landed.
+func (r *rig) restoreUnderFrozenWriter() *compacttest.Node {
+	r.write()
+	late := r.Write(compacttest.Row{Tenant: "default", Time: time.Now().UnixMilli()})
+	restored := r.restore(backup.RestoreOptions{})
+	restored.Plant(late.Key(), r.Object(late.Key()))
+	return restored
+}
+
+func TestBugARecordOfALaneThatTheBackupLacksDoesNotDamageARestoredStore(t *testing.T) {
+	if known.Bug(t, "restores-1", `is missing, though slot \d+ is taken`) {
 		return
 	}
 	withRig(t, func(t *testing.T, r *rig) {
 		rows := r.fill()
 		r.backUp(backup.Options{})
-		r.write()
-		late := r.Write(compacttest.Row{Tenant: "default", Time: time.Now().UnixMilli()})
+		r.Ingest = nil
+		assert.Equal(t, rows, r.open(r.connect(r.restoreUnderFrozenWriter().Bucket)).Rows())
+	})
+}
+
+// An old node was frozen just before it swept what had become garbage since the backup.
+func TestBugASweepOfAFrozenOldNodeTakesNothingFromARestoredStore(t *testing.T) {
+	if known.Bug(t, "restores-1", `Should be empty, but was .*segments/`) {
+		return
+	}
+	withRig(t, func(t *testing.T, r *rig) {
+		rows := r.fill()
+		r.backUp(backup.Options{})
+		segments := r.Keys(segment.Folder)
+		r.churn()
+		swept := slices.DeleteFunc(segments, func(key string) bool { return len(r.Keys(key)) > 0 })
 		restored := r.restore(backup.RestoreOptions{})
-		restored.Plant(late.Key(), r.Object(late.Key()))
+		erase(t, restored, swept...)
 		assert.Equal(t, rows, r.open(r.connect(restored.Bucket)).Rows())
 	})
 }

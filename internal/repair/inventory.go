@@ -63,6 +63,9 @@ func (v *inventory) take(ctx context.Context) error {
 	if err := v.list(ctx); err != nil {
 		return err
 	}
+	if err := v.passOverOldStore(ctx); err != nil {
+		return err
+	}
 	recent := slices.DeleteFunc(v.remains.All(), func(c *catalog.Remnant) bool { return c.Outlived(v.slots, v.registered) })
 	mayBeBase := func(c *catalog.Remnant) bool { return c.Whole && (c != v.remains.Stored || !v.remains.PutBack()) }
 	if i := slices.IndexFunc(recent, mayBeBase); i >= 0 {

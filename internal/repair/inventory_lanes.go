@@ -46,6 +46,29 @@ func (v *inventory) takeLanes(ctx context.Context) error {
 	})
 }
 
+// passOverOldStore forgets the slots behind a restore's fence, which only a node of the old store can have taken.
+func (v *inventory) passOverOldStore(ctx context.Context) error {
+	for id, objects := range v.lanes {
+		lane, _ := v.remembered(id)
+		isBehind := func(seq uint64) bool { return seq > lane.Next }
+		if !lane.Closed || !slices.ContainsFunc(objects.slots, isBehind) {
+			continue
+		}
+		fence, _, err := ReadSlot(ctx, v.client, commit.ID{Lane: id, Seq: lane.Next})
+		if err != nil {
+			return err
+		}
+		if fence.Restored {
+			objects.slots = slices.DeleteFunc(objects.slots, isBehind)
+			v.slots = slices.DeleteFunc(v.slots, func(e bucket.Entry) bool {
+				of, seq, _ := commit.ParseKey(commit.CommitsFolder, e.Key)
+				return of == id && isBehind(seq)
+			})
+		}
+	}
+	return nil
+}
+
 // remembered returns the furthest that any checkpoint has seen a lane come.
 func (v *inventory) remembered(id commit.LaneID) (furthest catalog.Lane, known bool) {
 	furthest.Lane = id

@@ -5,7 +5,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Open
 
-- [ALE-65](ale-65-three-seeds-that-differ.md): three of 2,000 new worlds have a sample that their calm runs lack
 - [chart-1](chart-1-an-autoscaler-leaves-one-pod.md): turning an autoscaler on stops all pods but one
 - [K44](k44-a-flood-gets-others-refused.md): one tenant's flood gets the others' writes refused
 - [K45](k45-tiny-blocks-with-far-times.md): tiny blocks with far times do not merge
@@ -13,7 +12,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
 - [K69](k69-a-trickle-overrates-a-shaped-link.md): after a trickle of small puts, a link that allows bursts is overrated
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
-- [restores-1](restores-1-a-frozen-nodes-record.md): a frozen old node's record can land in a store that was restored onto its prefix
+- [restores-1](restores-1-a-frozen-nodes-record.md): a frozen old node can damage a store that was restored onto its prefix
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [tally-2](tally-2-a-restarted-node-never-finds-its-side.md): a node that restarts on the smaller side of a partition is never found by that side
@@ -213,6 +212,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-62](ale-62-a-replay-of-a-cycle.md): a replay paged with no late row, if its sources read each other
 - [ALE-63](ale-63-an-edit-through-a-small-node.md): an edit through a node without room for the file made its groups anew
 - [ALE-64](ale-64-a-repeated-end-cut-a-successor.md): a deleted group's old end cut its successor's page
+- [ALE-65](ale-65-three-seeds-that-differ.md): a rule that left its group and came back paged again, or recorded a sample too many
 - [ALE-7](ale-7-links-between-rules-and-memory.md): the links between rules were in no budget
 - [ALE-8](ale-8-a-deleted-group-and-a-stall.md): a deleted group lost its last alerts to a stall of the store
 - [ALE-9](ale-9-one-alertmanager-dead-and-one-back.md): an alert paged nobody if the only Alertmanager that had it died

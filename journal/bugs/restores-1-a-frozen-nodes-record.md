@@ -1,16 +1,22 @@
-# restores-1: a frozen old node's record can land in a store that was restored onto its prefix
+# restores-1: a frozen old node can damage a store that was restored onto its prefix
 
 Status: open
 
-**Found by** seed 8895 of `TestBackupsAndRestoresLoseNothing`, which is 1 of 200 new seeds. It fails in 9 of 120 runs.
+**Found by** seed 8895 of `TestBackupsAndRestoresLoseNothing`, which is 1 of 200 new seeds. It failed in 9 of 120 runs.
 
-**How it shows.** The old prefix is emptied and restored into, while an old node is frozen just before it puts a commit record. When it wakes, that put lands behind the fence of its lane. The node then exits.
-fsck calls the new store's checkpoint an old one. A repair rebuilds the catalog, and sets the retention to 100 years. The manual asks for a prefix that no old node can reach.
+**How it shows.** The old prefix is emptied and restored into, while an old node is frozen between its check of the store's id and a request. That request lands when it wakes, and the node then exits.
 
-**Cause.** A restored store keeps the ids of the old lanes, and a record does not name its store. A slot behind a fence is otherwise the sign of a checkpoint that was put back.
+1. A commit record lands behind the fence of its lane. fsck called the new store's checkpoint an old one, and a repair rebuilt the catalog and set the retention to 100 years. This one is mended.
+2. The same happens with the record of a lane that was opened after the backup, and so has no fence.
+3. A sweeper deletes what had become garbage since the backup. The new store needs that, so rows are lost until the backup is restored again.
 
-**What is left to try.** The image could mark the lanes that a restore has closed. No node of the new store ever writes to those, so their later slots could be swept as garbage. It was not built.
+**Cause.** A restored store keeps the old one's keys, and no request names its store.
 
-**Test.** `TestBugARecordOfAFrozenOldNodeDoesNotDamageARestoredStore` is marked.
+**Fix of the first.** A restore marks its fences. No node of the new store writes to those lanes, so a slot behind one says nothing about the checkpoint, and nodes, fsck and repair pass over it. The small record stays in the bucket.
 
-**Cost.** None.
+**Options for the rest.** A store's id in each record, or in each lane's id, would mend the second. It was not built, since it changes every commit, and a record that was wrongly taken for foreign would be a lost write. Nothing can fence the third while the keys are the same.
+To refuse the prefix that a backup was taken from would mend all three, as far as two URLs can be compared. But `pail restore` promises to take any empty prefix, and it would also refuse an operator who has ended every node. The manual asks for a prefix that no old node can reach.
+
+**Test.** `TestARecordOfAFrozenOldNodeDoesNotDamageARestoredStore`. `TestBugARecordOfALaneThatTheBackupLacksDoesNotDamageARestoredStore` and `TestBugASweepOfAFrozenOldNodeTakesNothingFromARestoredStore` are marked.
+
+**Cost.** One byte in each fence of a restore.

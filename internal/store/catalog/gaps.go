@@ -47,7 +47,7 @@ func gapsIn(cp *Checkpoint, slots []bucket.Entry) (gaps []gap) {
 }
 
 // confirm reads both slots of each gap, the later one first. It drops the gaps that were only a listing's,
-// which may be damaged and is not made in one moment, and those that the sweeper did not make.
+// which may be damaged and is not made in one moment, and those that the sweeper did not make, as behind a restore's fence.
 func (c *Catalog) confirm(ctx context.Context, cp *Checkpoint, gaps []gap) (confirmed []gap, err error) {
 	for _, g := range gaps[:min(len(gaps), samplePages)] {
 		taken, err := c.client.AnyStored(ctx, []bucket.Entry{{Key: g.later.Key()}})
@@ -62,7 +62,7 @@ func (c *Catalog) confirm(ctx context.Context, cp *Checkpoint, gaps []gap) (conf
 			err = c.explain(ctx, cp, g)
 		}
 		switch {
-		case errors.Is(err, bucket.ErrNotFound) || err == nil && rec.Fence:
+		case errors.Is(err, bucket.ErrNotFound) || err == nil && rec.Fence && !rec.Restored:
 			confirmed = append(confirmed, g)
 		case err != nil && refusal.Of(err) != refusal.Damaged:
 			return nil, err

@@ -110,7 +110,7 @@ func (im *Image) Objects() map[string][]byte {
 		fences = append(fences, commit.ID{Lane: lane.Lane, Seq: lane.Next})
 	}
 	for _, slot := range fences {
-		objects[slot.Key()] = commit.Record{ID: slot, Fence: true}.Encode()
+		objects[slot.Key()] = commit.Record{ID: slot, Fence: true, Restored: true}.Encode()
 	}
 	return objects
 }

@@ -61,6 +61,8 @@ type Record struct {
 	Done  uint64
 	// Entries are segments on an ingest lane and proposals on a compaction lane.
 	Entries [][]byte
+	// Restored marks the fence with which a restore has closed a lane. Only a node of the old store can put a record behind that.
+	Restored bool
 }
 
 // After returns the lane's position once the record, which is no fence, has won its slot.
@@ -73,13 +75,17 @@ func (rec Record) Encode() []byte {
 		w.Bool(rec.Fence)
 		w.Uint(rec.Done)
 		wire.WriteList(w, rec.Entries, func(e []byte, w *wire.Writer) { w.Bytes(e) })
+		if rec.Restored {
+			w.Bool(true)
+		}
 	})
 }
 
 // DecodeRecord reads the object found in a slot.
 func DecodeRecord(id ID, object []byte) (rec Record, err error) {
 	err = recordFormat.Open(object, func(r *wire.Reader) {
-		rec = Record{DecodeID(r), r.Bool(), r.Uint(), wire.ReadList(r, (*wire.Reader).Bytes)}
+		rec = Record{ID: DecodeID(r), Fence: r.Bool(), Done: r.Uint(), Entries: wire.ReadList(r, (*wire.Reader).Bytes)}
+		rec.Restored = rec.Fence && len(r.B) > 0 && r.Bool()
 	})
 	if err == nil && rec.ID != id {
 		err = fmt.Errorf("belongs in slot %s", rec.ID)
