@@ -16,5 +16,6 @@ Reading so far only for a delta that is alone was not tried. One point could the
 **Fix.** No start is believed that lies further back than any query reads, which is 30 minutes. Such a delta counts whole where it ends, in every query. So do honest hourly deltas, whose `rate` over five minutes is then twelve times their mean, once an hour.
 
 **What that fix had made worse.** It also took the lengths from hourly deltas in a long window, so their `rate` over 150 minutes was a fifth too high or too low by turns. Two long deltas in a row within the window now bear out each other's starts, which every query sees alike. A lone one gets a warning, and is [MET-29](met-29-hourly-deltas-in-a-short-window.md).
+At first a graph kept such a length after the delta had left its window, so a short delta that followed gave 45 there and 29 at an instant. Each step now begins with none believed.
 
-**Test.** `TestALoneDeltaWhoseStartIsFixedCountsAsInAGraph` and `TestHourlyDeltasHaveTheirTrueRateOrAWarning`.
+**Test.** `TestALoneDeltaWhoseStartIsFixedCountsAsInAGraph`, `TestHourlyDeltasHaveTheirTrueRateOrAWarning` and `TestADeltaAfterLongOnesCountsInAGraphAsAtAnInstant`.

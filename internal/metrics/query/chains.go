@@ -103,6 +103,11 @@ func (l *timeline) upTo(t int64) int {
 }
 
 func (l *timeline) moveTo(after, width int64) {
+	for i := range l.window { // a query that begins here has believed none of them
+		if one := &l.window[i]; one.long > 0 {
+			one.previous, one.Length = nil, 0
+		}
+	}
 	l.after, l.end = after, after+width
 	l.window = l.all[l.upTo(l.after):l.upTo(l.end)]
 	for i := range l.window {
@@ -115,7 +120,6 @@ func (l *timeline) moveTo(after, width int64) {
 // judgeLong believes a long delta's start only if the window has another long one just before or after it. Some senders give
 // the start of their process instead, and only some queries would read far enough to see that. Otherwise it counts whole where it ends.
 func (l *timeline) judgeLong(d *delta) {
-	d.previous, d.Length = nil, 0
 	if d.longPrevious != nil && d.longPrevious.T > l.after {
 		d.previous = d.longPrevious
 	}
