@@ -49,6 +49,7 @@ Each tester was a model that had written none of the code, and that showed its f
 | twr | The tick, the shared probe and hand-overs by turns: other servers behind a probed address, damaged records, faults in an idle cluster, floods onto idle nodes, and narrow links. Five of 18 planted faults passed the tests, and four of those no longer do | 30 | 2 | 2 |
 | hour | The hour on demand: 3,500 answers of real nodes beside a node that caches everything, with pairs, OTLP, late rows, deletions, lifts, retention, splits, kills and shedding, and a bucket that hangs. One differed, a count of series, which now includes those that only a pair's second server has sent. Two of six planted faults passed the tests, and new ones catch them | 25 | 2 | 2 |
 | graphs, sheets | Cheaper graphs and sheets: 61,000 answers and their warnings against the older build's, with odd values, late rows, pairs, deletions, two tenants and kills. No value differed. Three planted faults were all found | 30 | 2 | 2 |
+| losses | The fixes of retries across the upgrade, long deltas, resumed replays and paused backups, and the causes of ALE-65 and restores-1. A graph kept a long delta's length (MET-28), and a frozen node can sweep a restored store | 25 | 3 | 1 |
 
 Most finds by testers of fixes came from the fixes themselves, though each of those had passed its script and a new test. Many were a new guess, such as whose a sample is or which history should win.
 Others showed only beside a node of 872a33df. The last column also counts what an earlier fix after 872a33df caused. Every tester found something, so there are surely more.

@@ -220,3 +220,14 @@ func TestBugAPairWhoseOwnDeltasAreShortCountsOnce(t *testing.T) {
 	}
 	require.EqualValues(t, 600, benchOf(t, writes).value("increase(jobs_total[1h])"))
 }
+
+func TestBugAPairShowsTheNewestScrapeOfAFirstServerThatHasMissedOne(t *testing.T) {
+	if known.Bug(t, "senders-13", `expected: 0 actual : 8`) {
+		return
+	}
+	b := newBench(t, nil)
+	b.write(scrapes("a", epoch-2*interval, epoch, 2*interval, 0))
+	b.write(scrapes("b", epoch-2*interval+7*second, epoch-interval+7*second, interval, 0))
+	require.Equal(t, 0.0, b.value(`time() - timestamp(jobs_total{prometheus_replica="a"})`))
+	require.Equal(t, 0.0, b.value("time() - timestamp(jobs_total)"))
+}

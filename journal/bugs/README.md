@@ -119,6 +119,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [rules-10, operator-8, operator-9](rules-10-a-deletion-paged-for-the-past.md): a deletion fires alerts for a time that has passed
 - [rules-5](rules-5-an-outage-paged-for-rows-on-their-way.md): after an outage, rules paged and resolved for the rows that it had held up
 - [senders-1](senders-1-a-series-beside-its-successor.md): a healthy pair shows a series beside its successor
+- [senders-13](senders-13-a-first-server-that-seems-slower.md): a pair's new series can lack the first server's newest scrape
 - [senders-5](senders-5-one-process-counts-twice.md): one process counts twice when a Collector varies its attributes
 - [senders-8](senders-8-a-recorded-counter-goes-back.md): a rule records a pair's counter going back while one server lags
 - [shippers-5](shippers-5-a-far-overlap-changes-a-graph.md): one overlap of two senders changes a graph's steps far from it

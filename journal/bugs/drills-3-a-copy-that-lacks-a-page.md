@@ -19,7 +19,8 @@ Status: limit
 **Why no fix is possible** without the note. Take a block of a lane that is closed. In one history the lost page lists it as live. In the other a purge has replaced it before the lift, by a block that the copy lacks. Without the note the bucket is the same in both.
 The block must be kept in the first (P183), and not in the second (P160).
 
-**Not tried.** A note from before a rebuild, or before 32 changes of leader, is passed over, since it could be of a history that a restore has undone. Nothing was tried to tell the two apart, and that may be possible.
+**Attempt.** A note from before a rebuild, or before 32 changes of leader, is passed over, since it could be of a history that a restore has undone. To take such a note all the same is one line, and the tests of lifts passed with it.
+It was not kept. The checkpoint no longer lists the note's leader, so it would be a guess, and a wrong one drops live blocks without naming a loss. To know would take a longer list of leaders that outlasts a rebuild.
 
 **Since `pail backup`.** A plain restore takes only a backup with a manifest, which holds all the pages. The rest of this page applies to `--salvage`.
 The note of the last lift now serves as well as one for all lifts, as long as the list of blocks is whole.

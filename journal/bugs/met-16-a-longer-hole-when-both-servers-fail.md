@@ -13,7 +13,8 @@ Status: limit
 1. Each server lost one scrape to a fault of its own. P116 wants the series from 15 s on, since b has scraped it.
 2. Both servers are healthy, and for 15 s the target had another value of one label. Its other series is then at a until 22 s. If this one shows from 15 s on, `count` is 2 and joins fail, also against P116.
 
-The series' points are the same. The target's `up` differs, unless a sender drops it. Reading that beside each series was not tried. The shorter hole was given up, since there is a hole in the first history either way.
+The series' points are the same. The target's `up` differs, unless a sender drops it. To read that beside each series was weighed, and not built. Each selector of a pair would need a second one, over all its targets. And nothing says which `up` is a series' own, since relabelling may change `job` and `instance`, so that would be a new guess.
+The shorter hole was given up, since there is a hole in the first history either way.
 
 **Attempt.** The first sample after a server's own marker was always shown. The marked test passed, but 33 of 100 healthy pairs whose series come and go no longer answered as one of their servers.
 

@@ -12,7 +12,7 @@ Status: open
 
 **Cause.** A restored store keeps the old one's keys, and no request names its store.
 
-**Fix of the first.** A restore marks its fences. No node of the new store writes to those lanes, so a slot behind one says nothing about the checkpoint, and nodes, fsck and repair pass over it. The small record stays in the bucket.
+**Fix of the first.** A restore marks its fences. No node of the new store writes to those lanes, so a slot behind one says nothing about the checkpoint, and nodes, fsck and repair pass over it. The small record stays in the bucket. The seed then passed 60 runs of 60.
 
 **Options for the rest.** A store's id in each record, or in each lane's id, would mend the second. It was not built, since it changes every commit, and a record that was wrongly taken for foreign would be a lost write. Nothing can fence the third while the keys are the same.
 To refuse the prefix that a backup was taken from would mend all three, as far as two URLs can be compared. But `pail restore` promises to take any empty prefix, and it would also refuse an operator who has ended every node. The manual asks for a prefix that no old node can reach.
