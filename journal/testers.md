@@ -47,7 +47,7 @@ Each tester was a model that had written none of the code, and that showed its f
 | rival | The fix of pages that an old end has cut, beside its parent, with a bucket that is down, hung or slow. No notifications of two real nodes crossed | 15 | 0 | 0 |
 | fifth-3 | Live tails across lifts, on two real nodes with kills, merges, retries and resumed cursors, and on stores of three old releases: 6 histories with 52 lifts, and 54,000 lines in pages while another tenant made 88 deletions. Two of four planted faults passed the tests. A new seed now catches one | 30 | 0 | 0 |
 | twr | The tick, the shared probe and hand-overs by turns: other servers behind a probed address, damaged records, faults in an idle cluster, floods onto idle nodes, and narrow links. Five of 18 planted faults passed the tests, and four of those no longer do | 30 | 2 | 2 |
-| hour | The hour on demand: 3,500 answers of real nodes beside a node that caches everything, with pairs, OTLP, late rows, deletions, lifts, retention, splits, kills and shedding, and a bucket that hangs. One differed, a count of series, which now includes those that only a pair's second server has sent. Two of six planted faults passed the tests, and new ones catch them | 25 | 2 | 2 |
+| hour | The hour on demand: 4,600 answers of real nodes beside a node that caches everything, with pairs, OTLP, late rows, deletions, lifts, retention, splits, kills and shedding, and a bucket that hangs. Two differed, both counts of series, which now include those that only a pair's second server has sent. Two of six planted faults passed the tests, and new ones catch them | 25 | 2 | 2 |
 | graphs, sheets | Cheaper graphs and sheets: 61,000 answers and their warnings against the older build's, with odd values, late rows, pairs, deletions, two tenants and kills. No value differed. Three planted faults were all found | 30 | 2 | 2 |
 | losses | The fixes of retries across the upgrade, long deltas, resumed replays and paused backups, and the causes of ALE-65 and restores-1. A graph kept a long delta's length (MET-28), and a frozen node can sweep a restored store | 25 | 3 | 1 |
 
