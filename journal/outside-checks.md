@@ -311,3 +311,76 @@ The built-in alert was in P7, P76, P82, P130 and P342, backups in P367 and P368,
 | `lab/bugs`: operator-5, operator-7 and guards-3 | As strict. Each passes, and without its new demands on a write's status each still shows its bug on 872a33df |
 | `e2e`: deleted rows through kills | Stricter, by reading. The late copies are still stored, hidden and purged, and another node must reject them |
 | `lab/check`: the built-in alert | As strict, by reading. Only `too_slow` could excuse a lost page, and the ticks that it leaves out would still fail the run |
+
+## What the changes since 686565e8 could break
+
+| Change | Promises |
+|---|---|
+| Ingesters and query nodes flush and merge from the bucket | P1, P4, P8, P10, P12, P19, P58, P59, P61, P160, P161, P290, and that retention is the least time for which a row stays |
+| Second replicas load nothing old, and a zone reads only some sections | P2, P3, P9 to P11, P36, P37, P364 |
+| The bound on a replica's scans, third replicas and placement | P2, P7, P9, P29, P35, P49, P291 |
+| A slow node has another answer its reads | P2, P17, P36, P37, P178, P269, P282, P283, and a tenant's limit on a query's size |
+| The hour only for names that are asked for, and sheets | P4, P25, P27, P116, P160, P166 |
+
+## Runs since 686565e8
+
+These are all the runs, with seeds that were chosen beforehand. Up to five shared five cores of a crowded machine. **None found a loss or a wrong answer.**
+The witness had `-across -profile stalls -writers 1 -reads 5`, and four or five nodes.
+
+| Commit | Seed | Seconds | Flags | Faults | Writes | Reads | Alerts | Result |
+|---|---|---|---|---|---|---|---|---|
+| b378128d | 41001 | 180 | `-ledgers 2 -longest 100s -faults "queriers queriers kill ingesters"` | 18 | 2,845 | 3,067 | 375 | all held |
+| b378128d | 41002 | 130 | `-probes -ledgers 1 -longest 30s -faults "stutter stutter stutter kill join"` | 13 | 2,635 | 4,541 | 487 | all held |
+| 49254e9f | 41003 | 150 | `-ledgers 1 -compact 30s -zones 3 -longest 45s -faults "newqueriers queriers join zone cutbucket pause"` | 10 | 2,826 | 4,611 | 292 | all held. A first start from the wrong folder ran nothing |
+| f1fd8ba6 | 41004 | 140 | `-probes -ledgers 1 -longest 45s -faults "queriers newqueriers stutter kill join cutbucket"` | 12 | 2,677 | 4,454 | 630 | all held |
+| 0a121695 | 41005 | 80 | `-ledgers 1 -longest 20s -faults "queriers stutter kill join cutbucket pause"` | 14 | 2,277 | 3,514 | 189 | all held |
+| 49254e9f | 41501 | 120 | `pail-lab check --alerts --rate 20 --memory 700MiB --age 20m` | 25 | 31,106 | 33,638 | 569 | no violation. Its audit took about five minutes, on nodes that were short of memory |
+| f1fd8ba6 | 41502 | 60 | `pail-lab check --rate 12 --memory 1GiB` | 28 | 1,624 | 7,579 | | no violation |
+| 0a121695 | 41503 | 45 | the same | 22 | 790 | 3,530 | | no violation |
+
+Throw-away scripts added what those lack, on real processes and with two tenants.
+
+**Every query node is away.** Three ingesters take all signals, with retries and clients that give up, and one is killed every 12 to 30 s. Meanwhile rows are deleted and the retention is shortened.
+Every row is compared after the return, and again after more retries and a kill of all nodes. Then `pail fsck` runs.
+
+| Commit | Seed | Away, s | Who flushed | Writes | Result |
+|---|---|---|---|---|---|
+| b378128d | 41101 | 140 | ingesters | 2,672 | exact. The script gave its lifts 20 s, which was too short, and its retention of a day removed nothing, since rows stay from their arrival |
+| b378128d | 41102 | 130 | the query nodes' drain | 25,951 | exact |
+| b378128d | 41103 | 230 | ingesters | 3,734 | exact. Two lifts ended without any query node, and only the rows that were then sent again came back |
+| 49254e9f | 41104 | 170 | ingesters | 2,318 | exact, with one tenant's retention at a minute. None of its rows was missing within that minute, and the other tenant lost none |
+| f1fd8ba6 | 41105 | 150 | ingesters | 2,121 | exact. Deletions whose rows were still stored could not be lifted |
+| f1fd8ba6 | 41106 | 125 | the query nodes' drain | 18,785 | exact, and likewise |
+
+**A node runs for a fifth of the time** (seeds 41301 on b378128d, and 41302 on f1fd8ba6). 68 requests got the same status and body from it as from a fit node.
+They had good, wrong and missing credentials, one or two tenants, a limit on a query's size, gzip, remote read, forms of 70 KB, and replies on both sides of 1 MiB.
+40 reads saw the write just before them, 12 saw the rule file just stored, and a new or revoked credential counted at once.
+A query that it had passed on was listed once, under the other node, and only for its tenant. It ended when it was stopped or its client left, and moved to a third node when the second was killed.
+The first run did not show those last two, since its query was cached.
+
+**Metrics with 80 minutes of past are first asked for at different times,** through kills, pauses, splits, late samples and deletions. Samples, sums, graphs and listings are compared with a model. One metric is asked for all the time, and gets sheets.
+
+| Commit | Seed | Seconds | Names | Answers | Result |
+|---|---|---|---|---|---|
+| b378128d | 41201 | 480 | 300 | 2,345 | exact, with one shard split into six |
+| 49254e9f | 41202 | 200 | 6 | 9,737 | exact. One node read 11,436 series from sheets, and 107 without |
+| f1fd8ba6 | 41203 | 420 | 80 | 8,170 | exact, with the same splits |
+
+No run aimed at a third replica, or at a replica that stays full. One node of seed 41501 refused over 2,500 scans as full. The scripts' metrics have no pairs, histograms or OTLP, which only the witness's probes sent.
+
+## Tests that changed since 686565e8
+
+| Test | Verdict |
+|---|---|
+| `rules`: the rig leaves out a young alert's repeats | As strict. It leaves out only those that are 10 s apart, in the first minute, and of an alert that Alertmanager still has. Planted repeats every 5 s failed seven tests, and repeats that go on after the minute failed the new one. Quick repeats after a rival's end passed the eight tests that were tried, though the rig shows those |
+| `rules`: a rival's story, and an alert that Alertmanager refuses | As strict. Each demands its exact story with the new repeats. The other node may only say that the alert fires |
+| `lab/sim`: the plain ingester compacts every 30 minutes | Each test is as strict, **but most no longer run an ingester as it is shipped.** With one that compacts every second, 380 passed. Four failed and one looped, each because it lacked the backlog that it begins with. Three more with that one's beginning were left out, and the run's time ended before the last ones did |
+| `lab/sim`: hazard 42 | As strict. It now demands that a second replica of metrics waits, and its limits are unchanged |
+| `delivery`: hazard 43 | Stricter. A segment may be read once, where it could be five times |
+| `compact` and `lab/sim`: ingesters and a shard that is held; `cluster`: recovery | As strict about the new rules. All are newer than 686565e8. Nothing now bounds the backlog of a shard whose holders cannot put blocks, as in 9c8b5b76 |
+| `placement`, `cluster`'s scans, `query`, `sched`, `segment`, `ingest`, `backup`, `interop`, live tails across lifts | As strict or stricter. drills-6, fifth-3, the seeds of ALE-65 and one case of restores-1 now gate |
+| `metrics`: the hour, and warming | As strict about the new rule. They ask for the metric first, and then demand what they did |
+| `bucket`: a node that finds a probe's record | It may make 20 requests where it had 8, on purpose, and must now catch more flaws |
+| A starved ingester's writes; a hedge into a queue; a stopped node's scans | Each was added and removed with its rule since 686565e8, so no older demand is lost |
+| The benchmark's audit: shared counts | As strict, by reading. The slices cover the same rows, a count that is right by presumption is exact, and every other goes to the merge. **So a loss among the busiest services' lines may show only once the parts' reports are merged** |
+| The benchmark's audit: its time | **Looser.** It has 10 minutes in place of 5, and asks again after giving up if other reads were answered. No promise rests on that time, and an audit that lacks an answer still fails |
