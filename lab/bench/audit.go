@@ -25,7 +25,7 @@ const (
 	auditedServices = 100
 	auditedWrites   = 300
 	// auditTimeout bounds the whole audit.
-	auditTimeout = 10 * time.Minute
+	auditTimeout = 5 * time.Minute
 	// scenarioAuditSeconds of the past are counted in a scenario's audit, since many scenarios share one long past.
 	scenarioAuditSeconds = 600
 
