@@ -273,3 +273,35 @@ Later builds have run only on a new store. These are three runs of each, by turn
 | 2816f862 | 264, 268, 261 | 5.4, 5.2, 5.4 | 8.5 | 2,380 |
 
 By turns with the runs of 41e36eb9 in the manual, and from the same aged store, 8170ebf0 had a p99 of 279, 282 and 280 ms, on 8.6, 8.4 and 8.9 cores and 21.6, 20.7 and 21.1 GB, for $2,400 a month.
+
+## The whole fleet, up to 9c8b5b76
+
+**Pail could not be relied on to carry the whole fleet.** Of two runs, one held at 1.1 s for four minutes, against a target of 380 ms, and did not get over the loss of a third of its nodes. The other collapsed with no fault.
+
+The first is a run on a new store, with the nodes of 9bebe7b2: 198 ingesters and 48 query nodes, on 66 separate machines with 336 cores. Some hosts took over half of a machine's time, and some generators ran late, which counts in the figures.
+
+| What happened | Seconds | Write then read, p99, ms | In the worst 10 s | Given up |
+|---|---|---|---|---|
+| A cold start under the whole load | 60 | 7,500 | 14,633 | nothing |
+| Steady | 90 | **1,089** | 1,520 | nothing |
+| A machine lost every 10 s, six times | 100 | 1,156 | 2,605 | nothing |
+| A zone lost for a minute | 150 | 5,729 | 15,928 | nothing |
+| A third of the nodes lost for a minute | 170 | given up | given up | a tenth of the timed reads, and no write |
+
+It took 104 cores, about 110 GB while steady, and $8,450 a month in requests. The audit passed once the load had ended. Of 1.3 million answers none was found wrong, and 877 could not be judged.
+On other hosts, f59e5ae1 had 452 to 586 ms while steady.
+
+The second run had the same numbers of nodes, of 9c8b5b76, on other machines. Two slow ones shared a part of the largest service, and filled up as the rules' windows grew. Retried panels then filled the others.
+
+| What happened | Seconds | Write then read, p99, ms |
+|---|---|---|
+| A cold start under the whole load | 0 to 30 | 5,505 to 12,918 |
+| Steady | 30 to 90 | 811 to 1,397 |
+| Still with no fault | 90 to 150 | 6,022 at 110 s, and reads given up from 140 s |
+| A third of the nodes lost for a minute, and back | 150 to 320 | writes given up too, and no recovery |
+| All query nodes replaced | 320 to 420 | no recovery, with each segment read over 20 times |
+
+Of 821,492 answers none was found wrong, but 87,258 could not be judged, and the audit did not end.
+
+**No run on an aged store has held**, in part because the generators failed. At f59e5ae1, 1,014 nodes were ready in 3.6 s and had 566 ms at best at scale 0.3, but **did not recover from losing 371**.
+A partition has not been run at this scale on this design. [The journal](uneven-fleet.md) has the layout, and what is known of the causes.

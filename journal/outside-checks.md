@@ -383,4 +383,4 @@ No run aimed at a third replica, or at a replica that stays full. One node of se
 | `bucket`: a node that finds a probe's record | It may make 20 requests where it had 8, on purpose, and must now catch more flaws |
 | A starved ingester's writes; a hedge into a queue; a stopped node's scans | Each was added and removed with its rule since 686565e8, so no older demand is lost |
 | The benchmark's audit: shared counts | As strict, by reading. The slices cover the same rows, a count that is right by presumption is exact, and every other goes to the merge. **So a loss among the busiest services' lines may show only once the parts' reports are merged** |
-| The benchmark's audit: its time | **Looser.** It has 10 minutes in place of 5, and asks again after giving up if other reads were answered. No promise rests on that time, and an audit that lacks an answer still fails |
+| The benchmark's audit: its time | **Looser.** It has 10 minutes in place of 5, and asks again after giving up if other reads were answered. No promise rests on that time, and an audit that lacks an answer still fails. The limit is back at 5 minutes, since the whole fleet's audits took one |

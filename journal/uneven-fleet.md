@@ -163,7 +163,7 @@ We took no profile of a generator. The earlier aged run may have suffered from t
 
 While we sent that gap again, beside generators that had not yet ended, one server of the stand-in died, probably for want of memory. That lost the aged store. A next start aged a store by mistake.
 
-**A new store went through lost machines and a lost zone with nothing given up, but not through a lost third.** The manual has [the figures](../docs/performance.md#the-whole-fleet). There were no health checks, so no pause or partition either.
+**A new store went through lost machines and a lost zone with nothing given up, but not through a lost third.** [The figures](earlier-runs.md#the-whole-fleet-up-to-9c8b5b76) are with the earlier runs. There were no health checks, so no pause or partition either.
 Its generators skipped the second check while their core for it was taken, which the present ones do not. So the 877 undecided answers may not have had it.
 From 30 s after the loss until the load ended, 110 s after the nodes were back, reads were given up with "commit has not arrived": 6,835 timed ones, about the largest service's share. Segments were read 2.5 times by then.
 The audit passed afterwards. We have no dump from that time. The thousand nodes were not run, since 246 had failed the same loss.

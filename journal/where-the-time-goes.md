@@ -87,3 +87,64 @@ Since that run, a node flushes as soon as its own shards are served, slow nodes 
 
 1. Does the fleet hold for 20 minutes, through the first large merges, with nothing given up and every audit ended?
 2. On that store, with a second load, how long do a lost zone, a lost third and the replacement of all query nodes take now?
+
+Both took 300 core-hours together. The first had 49254e9f.
+
+**It held.** In 21 minutes nothing was given up, all 2,925,077 answers were right, and the 24 audits took 51 to 59 s. But write-then-read had a p99 of 1,290 ms from the second minute on, for a target of 450.
+The nodes took 85 cores in the first minute and 114 in the last ten, as merges began and searches had more to read. Sheets served 97% of the series that were read.
+
+### The table
+
+The limit is a draw from the stand-in's profile, with free CPU and network: a wait of up to one beat of 33 ms, the better of two puts of 2.9 MB, and the better of two puts of a record. All times are in ms, from minute 1 to 21.
+
+| Phase | Typical | Slowest 1% | Limit: typical, slowest 1% | Half, 90% and the last of the machines | Why the last were last |
+|---|---|---|---|---|---|
+| **Write then read** | **308** | **1,290** | **148, 246** | | |
+| The generator's lag | under 1 | | 0 | Their p99s: 28, 255, 544 | Stolen time, and checking answers |
+| At the ingester's door | 0; 13 on average | seconds, in bursts | 0 | | Waiting for others: one late commit slowed a whole zone |
+| From there until committed | 264 | 738 | 148, 246 | Their p99s: 857, 965, 996. The best zone had 460 | Their zone's flushers were on crowded hosts |
+| of which held for a flush | 24 | 93 | 17, 33 | | |
+| building the segment | 9 | 89 | 0 | Their medians: 9, 19, 28 | A slower machine |
+| putting the segment | 123 | 339 | 82, about 150 | Their medians: 118, 181, 197 | A slower machine, and its tunnel |
+| putting the record | 60 | 192 | 46, about 115 | | |
+| The read with the token | 20 | 169 | about 2 | The medians of instant queries: 8, 15, 18 | Four of the five slowest lost 26 to 38% of their time |
+| Loading after all query nodes were replaced, in the run before | | | | Shards served: by 20 s, 30 s, 60 s | Two shards were on a machine that lost 57% |
+
+| Share of the cores' time | Pail | Tunnels and the stand-in's router | Other kernel work | Stolen | Disk | Idle |
+|---|---|---|---|---|---|---|
+| Ingesters' machines | 31% | 7% | 6% | 12% | 0 | 44% |
+| Query nodes' machines | 36% | 7% | 5% | 12% | 0 | 40% |
+
+So the typical write is at 2.1 times the limit, and the slowest 1% at 5.2 times. A write mostly waits: 198 ms of its mean of 298 are for the bucket, 28 for a flush, and about 48 for hand-overs and second tries.
+The machines were not busy. **It is the tail, and how the nodes coordinate.**
+
+### One late commit slowed a whole zone
+
+Every 10 s with a p99 of over 2.5 s had writes waiting at the doors of one or two zones, on machines that were half idle. In the one that I traced, the query nodes had cores to spare.
+A flusher slowed its zone's writers whenever most query nodes lacked one commit for 750 ms. That also happens when only the commit's source is slow. No counter showed this, so it is an inference from the code and from the zones' timing.
+
+A query node now says that it is behind only if it also lacks most of the commits that were announced since. In the second load's 80 calm seconds, writes then waited at doors for 164 s in all, where the first had 322 s each second on average.
+That is too short to prove it, since the first run also had such calm stretches. Without those windows, the median 10 s would still have had 654 ms.
+
+### The losses
+
+The second load had 0a121695, after a restart of all nodes. **By my mistake two of the 24 generators started late, and so not at all.** The load was eleven twelfths, the reports cannot be merged, and no answer counts as judged.
+No generator found a violation in its own hosts' rows, but none finished its audit.
+
+| Seconds | What happened | Write then read, p99 of the median generator | Given up |
+|---|---|---|---|
+| 0 to 105 | A new tenant's whole load at once | 6,426 ms in the first 10 s, and then 579 to 734 | |
+| 105 to 205 | A zone was lost for 40 s | 2,227 to 3,594 ms while it was away, and under 800 from 10 s after its return | Not counted apart |
+| 205 to 305 | A third was lost for 40 s | 9,366 ms, falling to under 1,000 after 55 s | 18,996 writes, all of one zone |
+| 305 to 415 | All query nodes were replaced | Given up | Nearly every read |
+
+- **With a zone or a third lost, the ingesters are short of CPU** on such hosts. The zone that gave writes up had its four machines at 82 to 91%, stolen time included. It went on for 35 s after the others were back, while the generators' queues emptied.
+- **The replacement took a part of the stand-in down.** The server that holds `catalog/current` was full from the first 10 s, and 70 s later had used up its 20,000 files. It stayed so for five minutes, long after the load had ended, while it sent only 30 MB a second.
+  A 24th of all objects could then not be read, so nothing could load. The nodes had up to 439,000 goroutines. Pail's own gets must have kept that server full, but which ones is not known. So this run does not show whether the new order of recovery works.
+
+## What stands in the way
+
+1. Gets of one slow key are not bounded across the cluster. Count the gets of the checkpoint by cause, and repeat the replacement on one machine with that key slow.
+2. An ingester costs 1.4 ms a request, with a flat profile. At 44% of their cores in calm, crowded hosts have nothing left after losing a third.
+3. A zone is as slow as its slowest flusher. Late timers do not show those: one machine with 2 ms of lateness took 47 ms to build a segment, where others took 7.
+4. A segment of 2.9 MB takes 41 ms more than the profile says. Smaller ones need fewer bytes for each row, or more puts than the bill allows.
