@@ -144,7 +144,8 @@ No generator found a violation in its own hosts' rows, but none finished its aud
 
 ## What stands in the way
 
-1. Gets of one slow key are not bounded across the cluster. Count the gets of the checkpoint by cause, and repeat the replacement on one machine with that key slow.
+1. Gets of a slow checkpoint pile up. By the code, a node begins a refresh every 50 ms while anything asks for one, each may last 30 s with four attempts, and nothing bounds how many overlap.
+   That allows 2,400 gets under way on each query node, so nine of them could use up that server's files. `round.Shared.AtMost` would bound them. That is untried: first repeat the replacement on one machine, with that key slow.
 2. An ingester costs 1.4 ms a request, with a flat profile. At 44% of their cores in calm, crowded hosts have nothing left after losing a third.
 3. A zone is as slow as its slowest flusher. Late timers do not show those: one machine with 2 ms of lateness took 47 ms to build a segment, where others took 7.
 4. A segment of 2.9 MB takes 41 ms more than the profile says. Smaller ones need fewer bytes for each row, or more puts than the bill allows.
