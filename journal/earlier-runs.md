@@ -305,3 +305,12 @@ Of 821,492 answers none was found wrong, but 87,258 could not be judged, and the
 
 **No run on an aged store has held**, in part because the generators failed. At f59e5ae1, 1,014 nodes were ready in 3.6 s and had 566 ms at best at scale 0.3, but **did not recover from losing 371**.
 A partition has not been run at this scale on this design. [The journal](uneven-fleet.md) has the layout, and what is known of the causes.
+
+## Against b2bf69e
+
+Three runs of each by turns, on a new store.
+
+| Load | Commit | Write then read, p99, ms | Cores | GB | Dollars a month |
+|---|---|---|---|---|---|
+| Scale 0.1 in three zones, 60 s | b2bf69e | 279, 285, 287 | 7.5, 6.9, 7.1 | 8.7 | 2,270 |
+| | 5df37e52 | **256, 258, 256** | 5.9, 5.3, 5.5 | 8.1 | 2,370 |

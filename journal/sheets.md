@@ -70,3 +70,19 @@ From second 70 to 110 the rate fell from 460 to 90, while the memory grew from 1
 
 `TestSheetsChangeNoAnswer` compares a replica that has sheets with one that has none, and with Prometheus's engine. It found at once that a query which names the replica label lost the second server.
 `TestWhatIsCalledOrdinaryComesOutAsItWentIn` holds `ordinary.go` to the rest of its package. Of nine faults that were put into the code, the tests first found six. Two more now have tests of their own. The last, a deletion within a pair's margin, changed no answer that was drawn, and the guard against it stays.
+
+## On a quiet machine, by turns
+
+These are three runs each of 9c8b5b76 and b2b9e1a7, which also has kept steps, the hour on demand and the bound on scans. One service had nine tenths of the metrics, and three query nodes shared a core for 330 s.
+The figures are the rules' p99 in ms, in the 31 windows after the first 20 s. No answer was wrong.
+
+| Scale | Build | Median window | Worst | Windows over 250 | Given up |
+|---|---|---|---|---|---|
+| 0.03 | 9c8b5b76 | 1,990, 16,007, 16,330 | given up | 27, 29, 27 | 2,082, 2,432, 4,645 |
+| | b2b9e1a7 | 93, 85, 166 | 227, 252, 767 | 0, 1, 9 | 0 |
+| 0.02 | 9c8b5b76 | 149, 123, 127 | 434, 227, 538 | 5, 0, 5 | 0 |
+| | b2b9e1a7 | 33, 34, 48 | 109, 123, 128 | 0 | 0 |
+
+So the collapse is gone, and the target of 250 ms was met in one run of three. In the worst run the machine's cores waited 95 s for their host, and in the other five at most 26 s. The second run had 3 s in its first 20 s.
+
+The main job at scale 0.1 ran beside these, with a node killed every 10 s. It gained next to nothing: a p99 of 267, 267 and 263 ms on 6.4 to 6.6 cores, against 271, 268 and 264 on 6.5 to 7.0. Reads are a small part of that load.
