@@ -210,3 +210,16 @@ Nine came: four ingesters for each flusher; two, three and five intervals for wo
 - Ingesters do not purge deleted rows or mend holes. Those wait for a query node.
 - Ingesters that share their cores slow each other's writes when they flush, since the scheduler of one process cannot give way to another.
 - A query node whose loaded tail fills up still flushes that shard from the bucket by itself.
+
+## A narrow store looked like lost segments
+
+A reader gave up once its reads of segments had been unanswered for 1.5 s, so that its askers would go to the next. On a narrow store the reads were only queued, and the next reader added to the queue.
+CI found that. In virtual time, 20 nodes read each byte 3 to 10 times in a sixth of 192 runs, where they had always read it 2 times at most.
+
+| The reader gives up | On a narrow store | Beside a node that has lost the segments |
+|---|---|---|
+| Never | 1.9 times at most | 49 of 112 runs fail |
+| Only if a later read of some record has been answered | 2.0 | 110 of 240 fail, since no such read may come |
+| **Only if it reads the commit's record again, and that is answered first** | 2.0, in 336 runs | none of 240 fails |
+
+The whole fleet's two failed replacements ran without this. It may have had a part in them, since their stores were full too. That is not shown.

@@ -70,12 +70,31 @@ func (s *segments) await(ctx context.Context, r *read) error {
 		default:
 		}
 		patience := max(health.DeadAfter/2, 2*s.client.QueueTime())
-		if since := s.unanswered.Load(); since != nil && time.Since(*since) > patience && s.client.ReadsOverdue() {
+		since := s.unanswered.Load()
+		if since != nil && time.Since(*since) > patience && s.client.ReadsOverdue() && s.isOvertaken(ctx, r) && s.unanswered.Load() == since {
 			return errReadsHang
 		}
 		if !round.Wait(ctx, r.done, health.SuspectAfter) {
 			return context.Cause(ctx)
 		}
+	}
+}
+
+// isOvertaken reports whether a read of the commit's record that begins now ends before a run's. If not,
+// the run was only queued on a narrow store, and the next reader would have added to that queue.
+func (s *segments) isOvertaken(ctx context.Context, r *read) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ended := make(chan struct{})
+	round.Go(func() error {
+		_, err := readEntries(ctx, s.client, r.id)
+		return err
+	}, func(error) { close(ended) })
+	select {
+	case <-r.done:
+		return false
+	case <-ended:
+		return true
 	}
 }
 
