@@ -130,3 +130,8 @@ A job that waits for its build, or for a quiet machine, lets others pass. One th
 The race detector's libraries are built once before its tests are, since Go does not share a compilation between two commands that run at once.
 
 The long tests of hazard 24 had been exempt from the guard against starvation, though they have limits in real time, and had failed three times on busy machines. They are guarded now.
+
+## A test of full tails fails under the race detector
+
+`TestAFullTailAnswersTheTenantsThatWriteLittle/caching` failed once in CI, when a flush returned no epoch. With the race detector and 40 copies on 32 cores, it fails 18 of 242 runs, and 26 of 256 at 686565e8.
+So it is older than the flushes without state. Probably the tail has room again but has not yet taken that epoch's commits whole, and a flush from memory then waits for its next turn. That is not proven, and nothing was changed.
