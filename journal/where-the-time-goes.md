@@ -149,3 +149,13 @@ No generator found a violation in its own hosts' rows, but none finished its aud
 2. An ingester costs 1.4 ms a request, with a flat profile. At 44% of their cores in calm, crowded hosts have nothing left after losing a third.
 3. A zone is as slow as its slowest flusher. Late timers do not show those: one machine with 2 ms of lateness took 47 ms to build a segment, where others took 7.
 4. A segment of 2.9 MB takes 41 ms more than the profile says. Smaller ones need fewer bytes for each row, or more puts than the bill allows.
+
+## With bounded gets of the checkpoint
+
+The first item was repeated in virtual time: 48 nodes, whose reads all wait for a newer checkpoint, and a server that answers 333 gets a second. Then 98% of the refreshes failed, and the server's queue reached 12 s.
+With at most four under way on each node, none failed, and the queue stayed under 1.2 s. Every shared run now has that bound unless it sets another.
+
+One machine cannot carry 48 query nodes under the fleet's load, and one zone recovered even before. So the questions for a run of six minutes, with the stand-in unchanged, are:
+
+1. Do reads now return after all query nodes are replaced, and what else do they wait for?
+2. Where do the cores go at this size, by profile? Calls between nodes grow with their number, so a small cluster understates them.
