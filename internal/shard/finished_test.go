@@ -46,3 +46,16 @@ func TestAFlushPaysForAllThatItHolds(t *testing.T) {
 		})
 	}
 }
+
+func TestAFlushDoesNotWaitForATailThatHasOnlyJustGotRoom(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		g.start()
+		g.memory.used[kind].Add(g.config.TailBytes)
+		g.writeEpochs(2)
+		g.refresh()
+		g.memory.used[kind].Add(-g.config.TailBytes)
+		to, parts, _ := g.finished(0, 1<<20)
+		assert.Equal(t, uint64(2), to)
+		assert.Equal(t, [][]int64{{1, 2}}, parts)
+	})
+}

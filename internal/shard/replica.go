@@ -65,6 +65,7 @@ type replica struct {
 	state   atomic.Uint32
 	waiting atomic.Bool   // it is new, and leaves what it has missed to the next flush
 	swamped atomic.Bool   // it is new, and loads nothing even for a scan until a long backlog has been flushed
+	starved atomic.Bool   // its last fill ran out of room, and the next has not ended
 	loaded  chan struct{} // closed once the tail has first caught up with the store
 	chasing atomic.Bool   // a scan is asking for the commits by which it is far behind
 	warmed  chan struct{} // closed once the cache is loaded, or given up
