@@ -48,6 +48,7 @@ type accessAddCommand struct {
 	Name   string        `arg:"" help:"The credential's name, which is also its user name in basic authentication."`
 	Tenant []string      `default:"default" help:"The tenant that it acts as, or several with commas between (${default})."`
 	Rights access.Rights `required:"" help:"read, write, rules, manage, monitor or admin. Join several with commas."`
+	Match  []string      `sep:"none" placeholder:"SELECTOR" help:"Read only the rows that match, such as '{team=\"web\"}'. Repeat it to allow those of several selectors."`
 	// Stdin lets a secret that was made elsewhere be used. It is off because a secret is hashed only once, which is safe for
 	// Pail's 130 random bits and not for a password. Turn it on if your own tool makes random secrets. The gain was not measured.
 	// See journal/access.md.
@@ -71,6 +72,7 @@ func (n newCredential) WriteText(out io.Writer) (err error) {
 func (c *accessAddCommand) Run(ctx context.Context) error {
 	tenants := strings.Join(c.Tenant, access.Separator)
 	added := newCredential{access.NewCredential(c.Name, tenants, c.Rights), access.NewSecret()}
+	added.Match = c.Match
 	secret := added.Secret
 	if c.Stdin {
 		given, err := io.ReadAll(io.LimitReader(os.Stdin, 4<<10))
@@ -80,7 +82,7 @@ func (c *accessAddCommand) Run(ctx context.Context) error {
 		secret, added.Secret = strings.TrimSpace(string(given)), ""
 	}
 	err := c.changeCredentials(ctx, needNothing, func(ctx context.Context, client *bucket.Client) (printable, error) {
-		_, err := access.Change(ctx, client, func(p *access.Policy) error { return p.Add(c.Name, tenants, c.Rights, secret) })
+		_, err := access.Change(ctx, client, func(p *access.Policy) error { return p.Add(c.Name, tenants, c.Rights, secret, c.Match...) })
 		return added, err
 	})
 	if err != nil || !c.Stdin {

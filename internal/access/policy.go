@@ -72,11 +72,13 @@ type Credential struct {
 	Tenant       string   `json:"tenant"`
 	OtherTenants []string `json:"other_tenants,omitempty"`
 	Rights       Rights   `json:"rights"`
-	Hash         []byte   `json:"hash,omitempty"`
+	// Match has selectors. If there are any, the credential reads only the rows that match one.
+	Match []string `json:"match,omitempty"`
+	Hash  []byte   `json:"hash,omitempty"`
 }
 
 func (c Credential) equal(other Credential) bool {
-	return bytes.Equal(c.Hash, other.Hash) && c.Name == other.Name && c.Tenants() == other.Tenants() && c.Rights == other.Rights
+	return bytes.Equal(c.Hash, other.Hash) && c.Name == other.Name && c.Tenants() == other.Tenants() && c.Rights == other.Rights && slices.Equal(c.Match, other.Match)
 }
 
 // Limits bound one tenant. Zero is no limit.
@@ -112,13 +114,17 @@ func NewCredential(name, tenants string, rights Rights) Credential {
 }
 
 // Add adds a credential for the tenants in a list, and turns authentication on. Repeating it changes nothing.
-func (p *Policy) Add(name, tenants string, rights Rights, secret string) error {
+func (p *Policy) Add(name, tenants string, rights Rights, secret string, match ...string) error {
+	if err := CheckMatch(match, rights); err != nil {
+		return err
+	}
 	if len(secret) < minSecret || len(secret) > maxSecret || strings.ContainsFunc(secret, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return fmt.Errorf("a secret must be %d to %d visible ASCII characters, and should be random", minSecret, maxSecret)
 	}
 	sum := hash(p.Salt, []byte(secret))
 	added := NewCredential(name, tenants, rights)
 	added.Hash = sum[:]
+	added.Match = match
 	p.Authentication = true
 	for _, c := range p.Credentials {
 		switch {

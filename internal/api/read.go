@@ -29,7 +29,7 @@ func (s *Server) Query(r *http.Request, kind signal.Kind) (signal.Query, error) 
 // QueryAcross returns what the request's headers and parameters ask of its snapshot, which may span tenants.
 // A caller that knows which keys it will scan should Narrow it.
 func (s *Server) QueryAcross(r *http.Request, kind signal.Kind) (q signal.Query, err error) {
-	q = signal.Query{Kind: kind, Keys: keys.All, OverRange: strings.HasSuffix(r.URL.Path, "/query_range")}
+	q = signal.Query{Kind: kind, Keys: keys.All, Only: narrowingsIn(r), OverRange: strings.HasSuffix(r.URL.Path, "/query_range")}
 	var tenants []string
 	if q.Tenant, tenants, err = tenantsOf(r.Header); err != nil {
 		return q, err

@@ -29,6 +29,8 @@ const (
 type Route struct {
 	Pattern string
 	Need    Need
+	// Narrows says that the route can serve a request that may read only some rows. The others refuse it.
+	Narrows bool
 }
 
 // Routes lists every route.
@@ -43,20 +45,30 @@ func (s *Server) Handle(pattern string, need Need, h http.HandlerFunc) {
 
 // HandleWith is Handle for a protocol that has its own way to refuse a request.
 func (s *Server) HandleWith(pattern string, need Need, refuse func(http.ResponseWriter, error), h http.HandlerFunc) {
-	s.register(Route{pattern, need}, func(w *recorder, r *http.Request, denied error) {
+	s.handle(Route{Pattern: pattern, Need: need}, refuse, h)
+}
+
+// HandleQuery is HandleWith for a read that shows nothing of a tenant but what it finds through Query and Read. So it can be narrowed.
+func (s *Server) HandleQuery(pattern string, refuse func(http.ResponseWriter, error), h http.HandlerFunc) {
+	s.handle(Route{Pattern: pattern, Need: Read, Narrows: true}, refuse, h)
+}
+
+func (s *Server) handle(route Route, refuse func(http.ResponseWriter, error), h http.HandlerFunc) {
+	s.register(route, func(w *recorder, r *http.Request, caller *access.Caller, denied error) {
 		payer, _, _ := tenantsOf(r.Header) // the handler refuses what is malformed
 		task := s.sched.Parameters(r.Context(), cmp.Or(payer, noTenant[0]))
 		defer task.End()
 		f := &form{http.MaxBytesReader(w.ResponseWriter, r.Body, maxQueryBytes), w, account{sched: s.sched, task: task, limit: max(s.sched.TaskBytes(), formCost*maxQueryBytes)}}
-		if denied == nil && need != Public {
-			denied = cmp.Or(checkPolicy(r.Header), f.charge(formCost*int64(len(r.URL.RawQuery))))
+		if denied == nil && route.Need != Public {
+			r, denied = narrow(r, route, caller, f.charge)
+			denied = cmp.Or(denied, f.charge(formCost*int64(len(r.URL.RawQuery))))
 		}
 		if denied != nil {
 			refuse(w, denied)
 			return
 		}
 		r.Body = f
-		if need == Read && s.delegate(w, r, f) {
+		if route.Need == Read && s.delegate(w, r, f) {
 			return
 		}
 		bug := round.Try(func() error {
@@ -74,32 +86,33 @@ func (s *Server) HandleWith(pattern string, need Need, refuse func(http.Response
 }
 
 // register is the only way into the mux.
-func (s *Server) register(route Route, serve func(w *recorder, r *http.Request, denied error)) {
+func (s *Server) register(route Route, serve func(w *recorder, r *http.Request, caller *access.Caller, denied error)) {
 	s.routes = append(s.routes, route)
 	s.mux.HandleFunc(route.Pattern, s.timed(route, func(w *recorder, r *http.Request) {
-		serve(w, r, s.Authorize(r, route.Need))
+		caller, denied := s.authorize(r, route.Need)
+		serve(w, r, caller, denied)
 	}))
 }
 
-// Authorize checks that r's credential has what is needed, and covers any tenant that
+// authorize checks that r's credential has what is needed, and covers any tenant that
 // r names. If r names none, and authentication is on, it then names the credential's.
-// Every route does this first; one that streams should repeat it.
-func (s *Server) Authorize(r *http.Request, need Need) error {
+// Every route does this first. The caller is nil if the request needs no credential.
+func (s *Server) authorize(r *http.Request, need Need) (*access.Caller, error) {
 	caller, err := s.Guard.Identify(r.Header.Get("Authorization"))
 	switch {
 	case caller == nil && err == nil && need == Public:
-		return nil
+		return nil, nil
 	case caller == nil && err == nil:
-		return s.checkBrowser(r, need)
+		return nil, s.checkBrowser(r, need)
 	case need == Public:
 		r.Header[tenantKey] = noTenant
-		return nil
+		return nil, nil
 	case err != nil:
-		return err
+		return nil, err
 	case !caller.Rights.Allow(need):
-		return refusal.Forbidden.Errorf("this needs a credential for %s, and %s is for %s", need, caller.Name, caller.Rights)
+		return nil, refusal.Forbidden.Errorf("this needs a credential for %s, and %s is for %s", need, caller.Name, caller.Rights)
 	}
-	return confine(r.Header, caller)
+	return caller, confine(r.Header, caller)
 }
 
 // Caller returns the tenant that pays for a request, before it is routed. With authentication on, one without a valid credential has none.

@@ -38,7 +38,7 @@ func TestAPublicRouteHasNoTenant(t *testing.T) {
 
 func BenchmarkRoute(b *testing.B) {
 	s, r := guardedServer(b)
-	s.register(Route{"POST /x", Write}, func(*recorder, *http.Request, error) {})
+	s.register(Route{Pattern: "POST /x", Need: Write}, func(*recorder, *http.Request, *access.Caller, error) {})
 	var bare http.ServeMux
 	bare.HandleFunc("POST /x", func(http.ResponseWriter, *http.Request) {})
 	for name, h := range map[string]http.Handler{"bare": &bare, "checked and timed": s} {

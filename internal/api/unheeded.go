@@ -13,17 +13,6 @@ import (
 // Every request has headers that mean nothing to Pail, so this file lists the headers to refuse.
 // A parameter is there because someone meant it, so each API lists those that it takes, and all others are refused.
 
-// HeaderLabelPolicy is how a gateway confines a reader of Loki or Mimir to some streams or series.
-const HeaderLabelPolicy = "X-Prom-Label-Policy"
-
-// checkPolicy is for every route but those that write rows, or that are public.
-func checkPolicy(h http.Header) error {
-	if hasValue(h.Values(HeaderLabelPolicy)) {
-		return refusal.Invalid.Errorf("the header %s is not supported, and without it the answer could show too much: give each team its own tenant", HeaderLabelPolicy)
-	}
-	return nil
-}
-
 var (
 	// boundingHeaders narrow what a query of Loki may read, and how old an answer of Mimir may be.
 	boundingHeaders = []string{"X-Loki-Query-Limits", "X-Read-Consistency-Max-Delay"}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"pail/internal/access"
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/sched"
@@ -49,7 +50,7 @@ func (s *Server) HandleWrite(pattern string, route WriteRoute) {
 	if s.WrapDecoder != nil {
 		route.Decode = s.WrapDecoder(route.Decode)
 	}
-	s.register(Route{pattern, Write}, func(w *recorder, r *http.Request, err error) {
+	s.register(Route{Pattern: pattern, Need: Write}, func(w *recorder, r *http.Request, _ *access.Caller, err error) {
 		// A stream that passes its write deadline is reset, which gRPC's senders take for final. A pause of the node must not cause that.
 		control := http.NewResponseController(w)
 		_ = control.SetWriteDeadline(time.Time{}) // not every transport has deadlines

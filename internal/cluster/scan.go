@@ -207,6 +207,7 @@ func scanMessage(req shard.Request) *calls.Scan {
 		OnTrial:            req.Sched.OnTrial,
 		Begun:              req.Sched.Begun,
 		Joined:             req.Joined,
+		Only:               []byte(req.Only.Key()),
 		Uncached:           req.Uncached,
 		HoldNanoseconds:    int64(req.Hold),
 	}
@@ -228,6 +229,13 @@ func scanOf(in *calls.Scan) (shard.Request, error) {
 		Uncached: in.Uncached,
 		Hold:     time.Duration(in.HoldNanoseconds),
 		Sched:    sched.Read{Payer: string(in.Payer), Long: in.Long, OnTrial: in.OnTrial, Begun: in.Begun, MaxBytes: in.MaxBytes},
+	}
+	if len(in.Only) > 0 {
+		only := wire.NewReader(in.Only)
+		req.Only = signal.DecodeNarrowing(only)
+		if err := only.Done(); err != nil {
+			return req, fmt.Errorf("read which rows the scan may see: %w", err)
+		}
 	}
 	if len(snapshot.B) > 0 {
 		req.Step = shard.DecodeStep(snapshot)

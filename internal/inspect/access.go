@@ -1,9 +1,11 @@
 package inspect
 
 import (
+	"cmp"
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -27,12 +29,12 @@ func AccessOf(p access.Policy) Access {
 func (a Access) WriteText(out io.Writer) error {
 	p := report.NewPrinter(out)
 	if a.Authentication {
-		p.Line("Authentication is on.\n\nCREDENTIAL\tTENANT\tRIGHTS")
+		p.Line("Authentication is on.\n\nCREDENTIAL\tTENANT\tRIGHTS\tREADS ONLY")
 	} else {
 		p.Line("Authentication is off.")
 	}
 	for _, c := range a.Credentials {
-		p.Line("%s\t%s\t%s", c.Name, c.Tenants(), c.Rights)
+		p.Line("%s\t%s\t%s\t%s", c.Name, c.Tenants(), c.Rights, cmp.Or(strings.Join(c.Match, " or "), "-"))
 	}
 	p.Line("\nTENANT\tROWS A SECOND\tSERIES\tQUERY SIZE")
 	for _, tenant := range slices.Sorted(maps.Keys(a.Limits)) {

@@ -36,8 +36,8 @@ func TestNoRoutePassesOverALabelPolicy(t *testing.T) {
 	for _, route := range s.Routes() {
 		for _, lines := range [][]string{{policy}, {"", policy}} {
 			w := askWith(s, route.Pattern, "seconds=1", http.Header{api.HeaderLabelPolicy: lines})
-			refused := w.Code == http.StatusBadRequest && strings.Contains(w.Body.String(), api.HeaderLabelPolicy)
-			assert.Equal(t, route.Need != api.Public && route.Need != api.Write, refused, "%s answers %d", route.Pattern, w.Code)
+			refused := w.Code == http.StatusForbidden && strings.Contains(w.Body.String(), api.HeaderLabelPolicy)
+			assert.Equal(t, route.Need != api.Public && route.Need != api.Write && !route.Narrows, refused, "%s answers %d", route.Pattern, w.Code)
 		}
 	}
 }

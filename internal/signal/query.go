@@ -25,7 +25,9 @@ type Query struct {
 	// Across is nil unless the query spans tenants. Then it lists them all, Tenant is the
 	// one of them that pays, and the query's Scanner is a Federation.
 	Across []Scope
-	Kind   Kind
+	// Only has the Narrowing of each tenant that may not be read whole.
+	Only map[string]Narrowing
+	Kind Kind
 	// Keys covers every key that the query will scan.
 	Keys        keys.Range
 	Tokens      []string

@@ -295,6 +295,8 @@ type View struct {
 	// Deleted has the tenant's deletions, whose rows are no part of the view. None is of the WholeTenant.
 	// No answer may come from a summary or a cached result that could have counted them.
 	Deleted []Hidden
+	// Only, unless it is nil, admits the view's rows. The others are no part of it, and the same holds for summaries and caches.
+	Only *Filter
 	// Lifted means that some deletion of the signal has been lifted, so a retry may have rows that its first copy has lost.
 	Lifted bool
 	// Charge accounts for memory that the scan is about to hold until it ends, or

@@ -125,13 +125,7 @@ func (t *tailer) memoryAwaited() bool {
 
 // authorize fails once the credential has been revoked.
 func (t *tailer) authorize() error {
-	if err := t.server.Authorize(t.request, api.Read); err != nil {
-		return err
-	}
-	if tenant, _ := t.server.Tenant(t.request.Header); tenant != t.snapshot.Tenant {
-		return refusal.Forbidden.Errorf("the credential is now for another tenant")
-	}
-	return nil
+	return t.server.Reauthorize(t.request, t.snapshot)
 }
 
 func (t *tailer) awaitTurn(ctx context.Context) error {

@@ -2175,7 +2175,9 @@ type Scan struct {
 	// This is sched.Read's.
 	Begun bool `protobuf:"varint,21,opt,name=begun,proto3" json:"begun,omitempty"`
 	// This is shard.Request's.
-	Joined        bool `protobuf:"varint,22,opt,name=joined,proto3" json:"joined,omitempty"`
+	Joined bool `protobuf:"varint,22,opt,name=joined,proto3" json:"joined,omitempty"`
+	// This is the Key of shard.Request's Only.
+	Only          []byte `protobuf:"bytes,23,opt,name=only,proto3" json:"only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2299,6 +2301,13 @@ func (x *Scan) GetJoined() bool {
 		return x.Joined
 	}
 	return false
+}
+
+func (x *Scan) GetOnly() []byte {
+	if x != nil {
+		return x.Only
+	}
+	return nil
 }
 
 // Scanned is followed by the signal's own reply, if the outcome is ANSWERED.
@@ -2575,7 +2584,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\tR\x06signal\x12&\n" +
 	"\x0frows_per_second\x18\x03 \x01(\x01R\rrowsPerSecond\x12(\n" +
-	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\"\xfd\x02\n" +
+	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\"\x91\x03\n" +
 	"\x04Scan\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12%\n" +
 	"\x04keys\x18\x02 \x01(\v2\x11.pail.calls.RangeR\x04keys\x12\x1a\n" +
@@ -2589,7 +2598,8 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\buncached\x18\x0f \x01(\bR\buncached\x12)\n" +
 	"\x10hold_nanoseconds\x18\x14 \x01(\x03R\x0fholdNanoseconds\x12\x14\n" +
 	"\x05begun\x18\x15 \x01(\bR\x05begun\x12\x16\n" +
-	"\x06joined\x18\x16 \x01(\bR\x06joined\"\xdd\x02\n" +
+	"\x06joined\x18\x16 \x01(\bR\x06joined\x12\x12\n" +
+	"\x04only\x18\x17 \x01(\fR\x04only\"\xdd\x02\n" +
 	"\aScanned\x125\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1b.pail.calls.Scanned.OutcomeR\aoutcome\x12\x10\n" +
 	"\x03has\x18\x02 \x01(\fR\x03has\x12\x16\n" +

@@ -1,0 +1,170 @@
+package signal
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/strutil"
+
+	"pail/internal/base/refusal"
+	"pail/internal/base/wire"
+	"pail/internal/sched/regex"
+)
+
+// A read can be narrowed to some of a tenant's rows. The other rows then do not exist for it.
+//
+// The API puts the Narrowing into the Query, every scan carries it to its shard, and the signal finds it in View.Only.
+// So code that works on the replies of scans cannot see too much. Code that keeps those replies for other queries
+// must keep them under the Narrowing's Key, and a scan must not answer from a summary that counts other rows.
+
+// Matcher is a condition on one label. A row that lacks the label has the empty value, as in Prometheus.
+type Matcher struct {
+	Type        labels.MatchType
+	Name, Value string
+}
+
+// Selector takes the rows that pass all its matchers.
+type Selector []Matcher
+
+// Union takes the rows that any of its selectors takes.
+type Union []Selector
+
+// Narrowing takes the rows that all its unions take. So an empty one takes every row.
+type Narrowing []Union
+
+var selectorParser = parser.NewParser(parser.Options{})
+
+// ParseSelector reads a selector such as {team="web"}, and counts its regular expressions in budget before it compiles them.
+func ParseSelector(text string, budget *regex.Budget) (Selector, error) {
+	lexer := parser.Lex(text)
+	var before, token parser.Item
+	for lexer.NextItem(&token); token.Typ != parser.EOF && token.Typ != parser.ERROR; lexer.NextItem(&token) {
+		if token.Typ == parser.COMMENT {
+			continue
+		}
+		if token.Typ == parser.STRING && (before.Typ == parser.EQL_REGEX || before.Typ == parser.NEQ_REGEX) {
+			expr, _ := strutil.Unquote(token.Val) // the parser reports what is malformed
+			if err := budget.Add(expr); err != nil {
+				return nil, err
+			}
+		}
+		before = token
+	}
+	if !strings.HasPrefix(strings.TrimSpace(text), "{") { // PromQL would take a lone word for a metric's name
+		return nil, refusal.Invalid.Errorf(`%.200q is not a selector such as {team="web"}: it must be in braces`, text)
+	}
+	matchers, err := selectorParser.ParseMetricSelector(text)
+	if err != nil {
+		return nil, refusal.Invalid.Errorf(`%.200q is not a selector such as {team="web"}: %.200s`, text, err)
+	}
+	selector := make(Selector, len(matchers))
+	for i, m := range matchers {
+		if m.Name == "" || m.Name == TenantLabel {
+			return nil, refusal.Invalid.Errorf("the selector %.200s cannot choose by the label %q, which no row has", text, m.Name)
+		}
+		selector[i] = Matcher{m.Type, m.Name, m.Value}
+	}
+	return selector, nil
+}
+
+// ParseUnion is ParseSelector for several.
+func ParseUnion(texts []string, budget *regex.Budget) (union Union, err error) {
+	union = make(Union, len(texts))
+	for i := 0; i < len(texts) && err == nil; i++ {
+		union[i], err = ParseSelector(texts[i], budget)
+	}
+	return union, err
+}
+
+// Key is equal for two narrowings only if they take the same rows. It is empty if n is, and DecodeNarrowing reads it.
+func (n Narrowing) Key() string {
+	if len(n) == 0 {
+		return ""
+	}
+	var w wire.Writer
+	wire.WriteList(&w, n, func(union Union, w *wire.Writer) {
+		wire.WriteList(w, union, func(selector Selector, w *wire.Writer) {
+			wire.WriteList(w, selector, func(m Matcher, w *wire.Writer) {
+				w.Byte(byte(m.Type))
+				w.Text(m.Name)
+				w.Text(m.Value)
+			})
+		})
+	})
+	return string(w.B)
+}
+
+// DecodeNarrowing reads a Key that is not empty.
+func DecodeNarrowing(r *wire.Reader) Narrowing {
+	return wire.ReadList(r, func(r *wire.Reader) Union {
+		return wire.ReadList(r, func(r *wire.Reader) Selector {
+			return wire.ReadList(r, func(r *wire.Reader) Matcher {
+				m := Matcher{labels.MatchType(r.Byte()), r.Text(), r.Text()}
+				if m.Type > labels.MatchNotRegexp {
+					r.Fail()
+				}
+				return m
+			})
+		})
+	})
+}
+
+// Filter is a compiled Narrowing. A nil one admits every row. It is safe for concurrent use.
+type Filter struct {
+	unions [][][]*regex.Matcher
+	names  []string
+}
+
+// Compile returns nil if n is empty. The context's task pays for the regular expressions.
+func (n Narrowing) Compile(ctx context.Context) (*Filter, error) {
+	if len(n) == 0 {
+		return nil, nil
+	}
+	budget := regex.OfTask(ctx)
+	f := &Filter{unions: make([][][]*regex.Matcher, len(n))}
+	for i, union := range n {
+		f.unions[i] = make([][]*regex.Matcher, len(union))
+		for j, selector := range union {
+			for _, m := range selector {
+				compiled, err := budget.Matcher(m.Type, m.Name, m.Value)
+				if err != nil {
+					return nil, err
+				}
+				f.unions[i][j] = append(f.unions[i][j], compiled)
+				f.names = append(f.names, m.Name)
+			}
+		}
+	}
+	slices.Sort(f.names)
+	f.names = slices.Compact(f.names)
+	return f, nil
+}
+
+// Names returns, in order, the labels that f looks at.
+func (f *Filter) Names() []string { return f.names }
+
+// Admits reports whether f takes a row that has these labels.
+func (f *Filter) Admits(ctx context.Context, valueOf func(name string) string) (bool, error) {
+	if f == nil {
+		return true, nil
+	}
+	for _, union := range f.unions {
+		taken := false
+		for i := 0; i < len(union) && !taken; i++ {
+			taken = true
+			for j := 0; j < len(union[i]) && taken; j++ {
+				var err error
+				if taken, err = union[i][j].Matches(ctx, valueOf(union[i][j].Name)); err != nil {
+					return false, err
+				}
+			}
+		}
+		if !taken {
+			return false, nil
+		}
+	}
+	return true, nil
+}
