@@ -159,3 +159,18 @@ One machine cannot carry 48 query nodes under the fleet's load, and one zone rec
 
 1. Do reads now return after all query nodes are replaced, and what else do they wait for?
 2. Where do the cores go at this size, by profile? Calls between nodes grow with their number, so a small cluster understates them.
+
+The run took 77 core-hours, with 852c2a28. Hosts stole 11 to 13% of the time. All 826,096 answers were right, no write was given up, and the 24 audits ended.
+
+| Seconds | What happened | Write then read, p99 of each 10 s, ms | Given up |
+|---|---|---|---|
+| 0 to 20 | A cold start | 3,603 and 2,822, all of it in the writes | 0 |
+| 20 to 200 | Nothing. The nodes took 76 cores | 430 to 569 | 0 |
+| 200 to 240 | All query nodes were replaced | 9,434, 17,511, 21,700 and 5,673 | 200 reads |
+| 240 to 350 | Nothing | 403 to 779 | 0 |
+
+**Reads returned, within 40 s.** The target is 30. No server of the stand-in had over 1,830 connections. Segments were read 2.6 times over the run, and 11 times in its worst 10 s.
+Most tails loaded in 5 s, and the last shards of metrics in about 20. Then the cores were the limit: reads that had waited, first flushes, second replicas and the hour's caches took 106 cores, on machines of which some were full and others idle.
+The reads that were given up were nearly all those that need every shard, and searches of logs.
+
+In calm, a query node spends 23% on flushes of logs and spans, 6% on those of metrics, 16% on scans, 12% on adding commits, and 5% in the collector. An ingester spends half on decoding, and most of the rest on HTTP, hand-overs and waking up.

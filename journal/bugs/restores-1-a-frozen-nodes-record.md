@@ -17,6 +17,11 @@ Status: open
 **Options for the rest.** A store's id in each record, or in each lane's id, would mend the second. It was not built, since it changes every commit, and a record that was wrongly taken for foreign would be a lost write. Nothing can fence the third while the keys are the same.
 To refuse the prefix that a backup was taken from would mend all three, as far as two URLs can be compared. But `pail restore` promises to take any empty prefix, and it would also refuse an operator who has ended every node. The manual asks for a prefix that no old node can reach.
 
+Two ways to give the new store other keys were rejected on paper, and neither was built:
+
+- A suffix with the store's id on every key. Each command must then know the id before it can name any object, and repair and salvage exist for stores that have lost theirs.
+- A folder of its own, with a pointer at the top. If that one object were lost, a node would make an empty store there and answer from it. That is worse than this bug, and needs no frozen node.
+
 **Test.** `TestARecordOfAFrozenOldNodeDoesNotDamageARestoredStore`. `TestBugARecordOfALaneThatTheBackupLacksDoesNotDamageARestoredStore` and `TestBugASweepOfAFrozenOldNodeTakesNothingFromARestoredStore` are marked.
 
 **Cost.** One byte in each fence of a restore.
