@@ -9,6 +9,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/cluster/placement"
 	"pail/internal/health"
+	"pail/internal/ingest"
 	"pail/internal/shard"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -43,6 +44,7 @@ type follower struct {
 	lateness time.Duration // of its timers
 	// These are as in placement.Node.
 	capacity, intake, linkSpeed float64
+	pace                        ingest.Pace
 
 	joined time.Time // zero if it was a member before
 	heard  time.Time // zero if it has yet to turn to this node
@@ -198,7 +200,7 @@ func (fs *followers) running(roster *catalog.Roster, self catalog.Member, detect
 		}
 		nodes = append(nodes, placement.Node{
 			Member: f.Member, State: f.state(now), Reports: f.reports, Joined: f.joined, Lateness: f.lateness,
-			Capacity: f.capacity, Intake: f.intake, LinkSpeed: f.linkSpeed,
+			Capacity: f.capacity, Intake: f.intake, LinkSpeed: f.linkSpeed, FlushTime: f.pace.Took, FlushBytes: f.pace.Bytes,
 		})
 	}
 	slices.SortFunc(nodes, func(a, b placement.Node) int { return cmp.Compare(a.Node, b.Node) })

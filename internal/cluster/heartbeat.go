@@ -11,6 +11,7 @@ import (
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
 	"pail/internal/health"
+	"pail/internal/ingest"
 	"pail/internal/sched"
 	"pail/internal/shard"
 	"pail/internal/signal"
@@ -207,6 +208,8 @@ func (c *Cluster) heartbeat() *calls.Heartbeat {
 	}
 	if c.Writer != nil {
 		in.Intake, in.LinkSpeed = float32(c.Writer.Intake()), float32(c.Client.LinkSpeed())
+		pace := c.Writer.Pace()
+		in.FlushNanoseconds, in.FlushBytes = int64(pace.Took), pace.Bytes
 		in.Losers = message(func(w *wire.Writer) { wire.WriteList(w, c.Writer.Losers(), segment.ID.Encode) })
 	}
 	return in
@@ -270,6 +273,7 @@ func followerOf(in *calls.Heartbeat) (*follower, error) {
 		capacity:  float64(in.Capacity),
 		intake:    float64(in.Intake),
 		linkSpeed: float64(in.LinkSpeed),
+		pace:      ingest.Pace{Took: time.Duration(in.FlushNanoseconds), Bytes: in.FlushBytes},
 	}
 	for _, m := range in.Replicas {
 		if m.Keys == nil || m.Keys.Signal >= uint32(signal.Kinds) || m.Keys.Lo > m.Keys.Hi {

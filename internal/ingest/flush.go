@@ -39,6 +39,7 @@ type flusher struct {
 	linkFree    time.Time // when their bytes should have gone up
 	progressed  time.Time // when a flight last ended, or the first began
 	eased       round.Broadcast
+	paces       paces
 	// turn is held by the first sender that waits for room. It has the time at which the last one left.
 	turn chan time.Time
 }
@@ -293,6 +294,9 @@ func (w *Writer) fly(b batch) {
 		uploaded()
 		w.mu.Lock()
 		defer w.mu.Unlock()
+		if err == nil && !b.large {
+			w.paces.observe(time.Since(now), b.size)
+		}
 		w.flights--
 		w.progressed = time.Now()
 		w.ease()

@@ -103,7 +103,7 @@ func (w *Writer) storeOnNewLane(ctx context.Context, rows segment.Slice) (commit
 // build packs rows into fewer bytes, and makes them a segment.
 func (w *Writer) build(ctx context.Context, rows segment.Slice) built {
 	defer prometheus.NewTimer(w.meter.build).ObserveDuration()
-	ctx, task := sched.Start(ctx, sched.Fresh, "")
+	ctx, task := sched.Start(ctx, sched.Control, "") // all of a zone's writes wait for it, and only one client for a decoding
 	defer task.End()
 	_ = sched.Yield(ctx) // if ctx has ended, the upload says so
 	if w.Pack != nil {

@@ -8,6 +8,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"pail/internal/store/commit"
+	"pail/internal/store/segment"
+	"pail/lab/faults"
 )
 
 // stream is what came of writing to some ingesters for a while.
@@ -98,4 +102,35 @@ func TestAZoneGoesOnWithoutOneOfItsMachines(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Their timers are prompt and their gets are quick, so only their flushes show them to be slow.
+func TestFlushingMovesOnUntilItFindsAQuickNodeAndThenStays(t *testing.T) {
+	parallel(t)
+	onStage(t, func(s *stage) {
+		s.Model.SetProfile(faults.Stalls)
+		zones := s.zonesAt(100*time.Millisecond, 3, 4, 1)
+		for _, h := range zones[0].ingesters[:3] {
+			s.Obstruct(Slow, requests(h, "put", segment.Folder))
+		}
+		var ingesters []*Host
+		for _, z := range zones {
+			ingesters = append(ingesters, z.ingesters...)
+		}
+		crews := func() (flushers []commit.NodeID) {
+			for _, m := range s.roster().Members {
+				assert.False(s.t, m.Slow())
+				if m.Flusher {
+					flushers = append(flushers, m.Node)
+				}
+			}
+			return flushers
+		}
+		s.stream(ingesters, 20*time.Second)
+		for range 4 {
+			waits := slices.Sorted(slices.Values(s.stream(ingesters, 10*time.Second).waits))
+			assert.Less(s.t, waits[len(waits)*9/10], 230*time.Millisecond)
+			assert.ElementsMatch(s.t, []commit.NodeID{zones[0].ingesters[3].ID(), zones[1].ingesters[0].ID(), zones[2].ingesters[0].ID()}, crews())
+		}
+	})
 }

@@ -1269,6 +1269,9 @@ type Heartbeat struct {
 	// In bytes a second: what its clients write, and what it can upload, or 0 if it does not know.
 	Intake    float32 `protobuf:"fixed32,18,opt,name=intake,proto3" json:"intake,omitempty"`
 	LinkSpeed float32 `protobuf:"fixed32,19,opt,name=link_speed,json=linkSpeed,proto3" json:"link_speed,omitempty"`
+	// Its ingest.Pace.
+	FlushNanoseconds int64 `protobuf:"varint,20,opt,name=flush_nanoseconds,json=flushNanoseconds,proto3" json:"flush_nanoseconds,omitempty"`
+	FlushBytes       int64 `protobuf:"varint,21,opt,name=flush_bytes,json=flushBytes,proto3" json:"flush_bytes,omitempty"`
 	// The cores that it really gets.
 	Capacity float32 `protobuf:"fixed32,40,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// The newest format of the store that its build knows.
@@ -1438,6 +1441,20 @@ func (x *Heartbeat) GetIntake() float32 {
 func (x *Heartbeat) GetLinkSpeed() float32 {
 	if x != nil {
 		return x.LinkSpeed
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetFlushNanoseconds() int64 {
+	if x != nil {
+		return x.FlushNanoseconds
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetFlushBytes() int64 {
+	if x != nil {
+		return x.FlushBytes
 	}
 	return 0
 }
@@ -2482,7 +2499,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\v2\x11.pail.calls.RangeR\x06shards\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\"%\n" +
 	"\aAwaited\x12\x1a\n" +
-	"\bdeclined\x18\x01 \x01(\bR\bdeclined\"\x92\x05\n" +
+	"\bdeclined\x18\x01 \x01(\bR\bdeclined\"\xe0\x05\n" +
 	"\tHeartbeat\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.pail.calls.NodeR\x04node\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x16\n" +
@@ -2506,7 +2523,10 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x10late_nanoseconds\x18\x11 \x01(\x03R\x0flateNanoseconds\x12\x16\n" +
 	"\x06intake\x18\x12 \x01(\x02R\x06intake\x12\x1d\n" +
 	"\n" +
-	"link_speed\x18\x13 \x01(\x02R\tlinkSpeed\x12\x1a\n" +
+	"link_speed\x18\x13 \x01(\x02R\tlinkSpeed\x12+\n" +
+	"\x11flush_nanoseconds\x18\x14 \x01(\x03R\x10flushNanoseconds\x12\x1f\n" +
+	"\vflush_bytes\x18\x15 \x01(\x03R\n" +
+	"flushBytes\x12\x1a\n" +
 	"\bcapacity\x18( \x01(\x02R\bcapacity\x12\x16\n" +
 	"\x06format\x18\x1e \x01(\x04R\x06format\x12\x16\n" +
 	"\x06silent\x18\x1f \x01(\bR\x06silent\"\x8b\x02\n" +

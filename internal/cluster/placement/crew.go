@@ -46,6 +46,7 @@ func (p *decision) nameCrews() {
 		}
 	}
 	for _, ingesters := range zones {
+		p.quickestFirst(ingesters)
 		catalog.RankFlushers(ingesters)
 		for _, m := range ingesters[:min(p.crewSize(ingesters), len(ingesters))] {
 			p.byID[m.Node].Flusher = true
@@ -67,7 +68,7 @@ func (p *decision) crewSize(ingesters []catalog.Member) int {
 	for _, ingester := range ingesters {
 		n := p.byID[ingester.Node]
 		intake += n.Intake
-		if m, _ := p.Roster.Member(n.id()); m.Flusher && n.LinkSpeed > 0 { // what the others know may be old
+		if p.flushes(n) && n.LinkSpeed > 0 { // what the others know may be old
 			speeds = append(speeds, n.LinkSpeed)
 		}
 		if n.State == Late { // its bytes may be missing
@@ -81,15 +82,19 @@ func (p *decision) crewSize(ingesters []catalog.Member) int {
 	return max(CrewSize(was, intake, countLinks(ingesters), linkSpeed), least)
 }
 
-// countLinks returns how many hosts some nodes are on. A loopback address names none, so each such node counts.
-func countLinks(nodes []catalog.Member) (links int) {
+// countLinks returns how many hosts some nodes are on.
+func countLinks(nodes []catalog.Member) int {
 	seen := map[string]bool{}
 	for _, m := range nodes {
-		host, _, _ := net.SplitHostPort(m.Addr)
-		if !seen[host] {
-			links++
-		}
-		seen[host] = host != "" && !net.ParseIP(host).IsLoopback()
+		seen[hostOf(m)] = true
 	}
-	return links
+	return len(seen)
+}
+
+// hostOf returns the name of a node's host. A loopback address names none, so each such node has its own.
+func hostOf(m catalog.Member) string {
+	if host, _, _ := net.SplitHostPort(m.Addr); host != "" && !net.ParseIP(host).IsLoopback() {
+		return host
+	}
+	return m.Node.String()
 }

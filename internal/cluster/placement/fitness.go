@@ -63,8 +63,7 @@ func (p *decision) judgeFitness() {
 
 // hasDuty reports whether a node answers queries, flushes or leads.
 func (p *decision) hasDuty(n *node) bool {
-	was, _ := p.Roster.Member(n.id())
-	return n.Query || was.Flusher || n.id() == p.Roster.Leader
+	return n.Query || p.flushes(n) || n.id() == p.Roster.Leader
 }
 
 func lowerMedian(sorted []time.Duration) time.Duration { return sorted[(len(sorted)-1)/2] }

@@ -57,6 +57,9 @@ type Node struct {
 	Capacity float64
 	// Intake is the bytes a second that its clients write, and LinkSpeed those that it can upload, or zero if it does not know.
 	Intake, LinkSpeed float64
+	// FlushTime and FlushBytes are its ingest.Pace.
+	FlushTime  time.Duration
+	FlushBytes int64
 }
 
 // Facts are all that placement goes by.

@@ -62,7 +62,7 @@ func (m Member) Slow() bool { return m.SlowSince != 0 }
 // FitFirst orders the members that are slow after the others.
 func FitFirst(a, b Member) int { return cmp.Compare(min(a.SlowSince, 1), min(b.SlowSince, 1)) }
 
-// RankFlushers orders some ingesters, which are in the order of their ids, by their claim to flush. Those on
+// RankFlushers orders some ingesters by their claim to flush, and equals as they were. Those on
 // one host share its link, so the fit ones of every host have one place before any host has a second.
 func RankFlushers(ingesters []Member) {
 	slices.SortStableFunc(ingesters, FitFirst)
