@@ -139,10 +139,13 @@ type mask struct {
 
 // masking is the only way from a query to rows, which must be among those of s.
 func (s *source) masking(rows logql.Source) logql.Source {
-	if len(s.view.Deleted) == 0 {
-		return rows
+	if len(s.view.Deleted) > 0 {
+		rows = mask{rows, s}
 	}
-	return mask{rows, s}
+	if s.view.Only != nil {
+		rows = admitted{rows, s.view.Only}
+	}
+	return rows
 }
 
 func (m mask) Charge(bytes int64) error { return m.rows.Charge(bytes) }

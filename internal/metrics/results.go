@@ -26,8 +26,8 @@ type results struct {
 }
 
 type resultKey struct {
-	tenant, query string
-	keys          keys.Range
+	tenant, only, query string
+	keys                keys.Range
 }
 
 // result keeps nothing until it is asked for again, unless it read manySeries. Most graphs of one small service never are.
@@ -49,7 +49,7 @@ const (
 
 func (r *result) size() int64 {
 	const overhead = 256
-	bytes := overhead + int64(len(r.query))
+	bytes := overhead + int64(len(r.only)+len(r.query))
 	if r.kept != nil {
 		bytes += r.kept.Bytes
 	}
@@ -93,7 +93,7 @@ func (k *keeper) Recall(query, name string, minTime, maxTime int64) (kept *direc
 	defer r.shrink(k.room, 0)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	key := resultKey{k.view.Tenant, query, k.view.Keys}
+	key := resultKey{k.view.Tenant, k.view.Only.Key(), query, k.view.Keys}
 	found := r.byKey[key]
 	if found == nil {
 		if r.byKey == nil {
@@ -120,7 +120,7 @@ func (k *keeper) Keep(query string, kept *direct.Kept) {
 	defer r.shrink(k.room, 0)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	found := r.byKey[resultKey{k.view.Tenant, query, k.view.Keys}]
+	found := r.byKey[resultKey{k.view.Tenant, k.view.Only.Key(), query, k.view.Keys}]
 	if found == nil || kept.Bytes > k.room/2 {
 		return
 	}

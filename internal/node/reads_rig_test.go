@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -106,11 +107,13 @@ type rig struct {
 	client  *http.Client
 	catalog *catalog.Catalog
 
-	addrs  []string
-	stops  []func()
-	routes []api.Route
-	asked  int
-	tenant string // that requests name
+	addrs   []string
+	stops   []func()
+	servers []*api.Server
+	routes  []api.Route
+	asked   int
+	tenant  string      // that requests name
+	header  http.Header // that they have besides
 
 	mu     sync.Mutex
 	served map[string]bool // the patterns of the routes that were asked
@@ -175,6 +178,7 @@ func (r *rig) startNode(cfg node.Config) {
 	})}
 	go func() { _ = server.Serve(listener) }() // it ends with Close
 	r.routes = routes.Routes()
+	r.servers = append(r.servers, routes)
 	r.addrs = append(r.addrs, cfg.Addr)
 	r.stops = append(r.stops, func() {
 		ctx, cancel := context.WithTimeout(context.Background(), waitLimit)
@@ -191,6 +195,7 @@ func (r *rig) stop() {
 	}
 	r.stops = nil
 	r.addrs = nil
+	r.servers = nil
 }
 
 func (r *rig) await(what string, happened func() bool) {
@@ -234,6 +239,7 @@ func (r *rig) send(method, target, contentType string, body []byte) (status int,
 	r.await(method+" "+target+" is answered", func() bool {
 		request, err := http.NewRequest(method, "http://"+addr+target, bytes.NewReader(body))
 		require.NoError(r, err)
+		maps.Copy(request.Header, r.header)
 		request.Header.Set("Content-Type", contentType)
 		request.Header.Set(api.HeaderTenant, r.tenant)
 		request.Header.Set(api.HeaderConsistency, "strong")

@@ -35,6 +35,9 @@ type Union []Selector
 // Narrowing takes the rows that all its unions take. So an empty one takes every row.
 type Narrowing []Union
 
+// SenderLabels tell apart those who send one series. They are not stored as its other labels are.
+var SenderLabels = [...]string{"__replica__", "otel_scope_name", "otel_sender_id", "prometheus_replica"}
+
 var selectorParser = parser.NewParser(parser.Options{})
 
 // ParseSelector reads a selector such as {team="web"}, and counts its regular expressions in budget before it compiles them.
@@ -64,6 +67,9 @@ func ParseSelector(text string, budget *regex.Budget) (Selector, error) {
 	for i, m := range matchers {
 		if m.Name == "" || m.Name == TenantLabel {
 			return nil, refusal.Invalid.Errorf("the selector %.200s cannot choose by the label %q, which no row has", text, m.Name)
+		}
+		if slices.Contains(SenderLabels[:], m.Name) {
+			return nil, refusal.Invalid.Errorf("the selector %.200s cannot choose by the label %q, since a series is read from all its senders", text, m.Name)
 		}
 		selector[i] = Matcher{m.Type, m.Name, m.Value}
 	}
@@ -115,7 +121,7 @@ func DecodeNarrowing(r *wire.Reader) Narrowing {
 // Filter is a compiled Narrowing. A nil one admits every row. It is safe for concurrent use.
 type Filter struct {
 	unions [][][]*regex.Matcher
-	names  []string
+	key    string
 }
 
 // Compile returns nil if n is empty. The context's task pays for the regular expressions.
@@ -124,7 +130,7 @@ func (n Narrowing) Compile(ctx context.Context) (*Filter, error) {
 		return nil, nil
 	}
 	budget := regex.OfTask(ctx)
-	f := &Filter{unions: make([][][]*regex.Matcher, len(n))}
+	f := &Filter{unions: make([][][]*regex.Matcher, len(n)), key: n.Key()}
 	for i, union := range n {
 		f.unions[i] = make([][]*regex.Matcher, len(union))
 		for j, selector := range union {
@@ -134,17 +140,33 @@ func (n Narrowing) Compile(ctx context.Context) (*Filter, error) {
 					return nil, err
 				}
 				f.unions[i][j] = append(f.unions[i][j], compiled)
-				f.names = append(f.names, m.Name)
 			}
 		}
 	}
-	slices.Sort(f.names)
-	f.names = slices.Compact(f.names)
 	return f, nil
 }
 
-// Names returns, in order, the labels that f looks at.
-func (f *Filter) Names() []string { return f.names }
+// Key is that of the Narrowing.
+func (f *Filter) Key() string {
+	if f == nil {
+		return ""
+	}
+	return f.key
+}
+
+// Required returns matchers that every admitted row passes, so that a scan can use its indexes and its shortcuts.
+// If they are enough, no other row passes them all, and it need not ask Admits.
+func (f *Filter) Required() (matchers []*regex.Matcher, enough bool) {
+	enough = true
+	for _, union := range f.unions {
+		if len(union) == 1 {
+			matchers = append(matchers, union[0]...)
+		} else {
+			enough = false
+		}
+	}
+	return matchers, enough
+}
 
 // Admits reports whether f takes a row that has these labels.
 func (f *Filter) Admits(ctx context.Context, valueOf func(name string) string) (bool, error) {

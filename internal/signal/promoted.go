@@ -16,19 +16,19 @@ const PromotionKey = "pail.labels"
 func Promoted(list string, keys []string) func(key string) bool {
 	named := map[string]bool{} // by the keys and not by the list, whose names nobody has paid for
 	for _, key := range keys {
-		named[plainName(key)] = false
+		named[PlainName(key)] = false
 	}
 	for name := range strings.FieldsFuncSeq(list, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`,;[]"'`, r) }) {
-		name = plainName(name)
+		name = PlainName(name)
 		if _, present := named[name]; present {
 			named[name] = true
 		}
 	}
-	return func(key string) bool { return named[plainName(key)] }
+	return func(key string) bool { return named[PlainName(key)] }
 }
 
-// plainName returns the label that a key becomes.
-func plainName(name string) string {
+// PlainName returns the label that a key becomes.
+func PlainName(name string) string {
 	if name != "" && '0' <= name[0] && name[0] <= '9' {
 		name = "key_" + name
 	}

@@ -162,6 +162,8 @@ type chunk struct {
 	frame, plain []byte
 	body         []byte // nil until it is unpacked; then plain or buffer
 	buffer       []byte
+	// judge, unless it is nil, decides which runs the chunk has.
+	judge *resourceJudge
 }
 
 // bodySize follows readHead.
@@ -193,7 +195,7 @@ func (c *chunk) unpack() (err error) {
 func (c *chunk) forget() {
 	clear(c.runs)
 	clear(c.services)
-	*c = chunk{runs: c.runs[:0], services: c.services[:0], buffer: c.buffer}
+	*c = chunk{runs: c.runs[:0], services: c.services[:0], buffer: c.buffer, judge: c.judge}
 }
 
 // eachSpan is run.eachSpan for a whole chunk.

@@ -98,7 +98,7 @@ func (s *scan) find(ctx context.Context, hits []hit, w Window, hashes ...uint64)
 }
 
 func (g *seeking) fromTail(ctx context.Context) error {
-	var c chunk
+	c := g.newChunk(ctx)
 	for _, from := range g.candidates(g.window, pickKeys(g.keys)) {
 		var failure error
 		err := c.eachSpanOf(from.data, g.wants, func(s *Span) {

@@ -17,6 +17,8 @@ type groupReader struct {
 	vectors    []columns.Vector
 	hasRest    bool
 	attributes []byte
+	// hidden is empty unless the scan is narrowed.
+	hidden []bool
 }
 
 func (r *groupReader) release() {
@@ -26,6 +28,7 @@ func (r *groupReader) release() {
 
 func (r *groupReader) start(b *block, pages columns.Pages) error {
 	r.Pages, r.layout, r.hasRest = pages, b.blockLayout, false
+	r.hidden = r.hidden[:0]
 	shrink(r.vectors[:cap(r.vectors)], b.Groups[pages.Group].Size)
 	read := fixedColumns + len(b.attributes) // all but hashColumn
 	for r.vectors = r.vectors[:cap(r.vectors)]; len(r.vectors) < read; {
@@ -59,7 +62,13 @@ func (r *groupReader) decode(first, end int) error {
 	return nil
 }
 
-func (r *groupReader) tenant(row int) []byte { return r.vectors[tenantColumn].Bytes(row) }
+// tenant must be asked about every row that adds to an answer. One that is hidden from the scan has none.
+func (r *groupReader) tenant(row int) []byte {
+	if row < len(r.hidden) && r.hidden[row] {
+		return nil
+	}
+	return r.vectors[tenantColumn].Bytes(row)
+}
 
 // readHead sets the span's trace, service, name and times.
 func (r *groupReader) readHead(row int, s *Span) {

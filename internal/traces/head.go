@@ -78,6 +78,9 @@ func (c *chunk) readHead(data []byte) error {
 	if r.Err() != nil || len(c.runs) == 0 || c.bodySize()/maxRatio > len(c.frame)+len(c.plain) {
 		return fmt.Errorf("read the head of a chunk of spans: %w", wire.ErrMalformed)
 	}
+	if c.judge != nil {
+		return c.dropHidden()
+	}
 	return nil
 }
 

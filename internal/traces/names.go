@@ -89,7 +89,7 @@ func (s *scan) names(ctx context.Context, v verb, f *Filter) ([]byte, error) {
 }
 
 func (l *listing) fromTail(ctx context.Context, w Window) (err error) {
-	var c chunk
+	c := l.newChunk(ctx)
 	service := l.service
 	if l.verb == servicesVerb {
 		service = ""
@@ -129,10 +129,10 @@ func (l *listing) fromTail(ctx context.Context, w Window) (err error) {
 	return nil
 }
 
-// isInside reports whether all of a block is in the window, and none of it is deleted.
+// isInside reports whether all of a block is in the window, and none of it is deleted or hidden.
 func (l *listing) isInside(b signal.Block) bool {
 	c := b.Contents()
-	if slices.ContainsFunc(l.view.Deleted, func(d signal.Hidden) bool { return d.InBlocks && d.Keys.Overlaps(c.Keys) }) {
+	if l.view.Only != nil || slices.ContainsFunc(l.view.Deleted, func(d signal.Hidden) bool { return d.InBlocks && d.Keys.Overlaps(c.Keys) }) {
 		return false
 	}
 	return l.window.encloses(c.MinTime, c.MaxTime)
@@ -143,6 +143,12 @@ func (l *listing) fromBlock(ctx context.Context, from signal.Block) error {
 	if err != nil {
 		return err
 	}
+	var services map[string]bool
+	if l.view.Only != nil {
+		if services, err = l.admittedServices(ctx, b); err != nil || l.verb == operationsVerb && !services[l.service] {
+			return err
+		}
+	}
 	first := 0
 	for _, p := range b.Operations {
 		switch {
@@ -150,7 +156,7 @@ func (l *listing) fromBlock(ctx context.Context, from signal.Block) error {
 		case l.isInside(from):
 			err = l.eachName(ctx, b, p, l.add)
 		default:
-			err = l.fromRows(ctx, b, p, first)
+			err = l.fromRows(ctx, b, p, first, services)
 		}
 		if err != nil {
 			return err
@@ -162,9 +168,13 @@ func (l *listing) fromBlock(ctx context.Context, from signal.Block) error {
 
 // fromRows lists those names of a part that have a span in the window. The directory has no times, so
 // for the names that are not yet listed it reads the window's row groups that the term index does not rule out.
-func (l *listing) fromRows(ctx context.Context, b *block, p part, firstGroup int) error {
+// It looks for no other services than those given, unless they are nil.
+func (l *listing) fromRows(ctx context.Context, b *block, p part, firstGroup int, services map[string]bool) error {
 	sought := map[uint64]uint64{} // terms, by the hashes of their names
 	err := l.eachName(ctx, b, p, func(name, kind []byte) {
+		if l.verb == servicesVerb && services != nil && !services[string(name)] {
+			return
+		}
 		if encoded := l.encode(name, kind); l.names.Find(encoded) < 0 {
 			sought[xxh3.HashSeed(encoded, l.seed)] = l.termOf(name)
 		}

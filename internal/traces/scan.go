@@ -257,6 +257,10 @@ type groupVisitor func(context.Context, *groupReader) error
 
 // readGroup fetches some columns of a row group, or all for nil, and lends visit a reader of them.
 func (s *scan) readGroup(ctx context.Context, g groupRef, columns []int, visit groupVisitor) error {
+	judge := s.newJudge(ctx)
+	if judge != nil {
+		columns = withOrigins(columns)
+	}
 	memory := 2 * g.block.Groups[g.group].Size
 	origins := partFor(g.block.Origins, g.group)
 	leave, err := s.inFlight.enter(ctx, memory+2*origins.Memory, groupsAtOnce)
@@ -285,6 +289,11 @@ func (s *scan) readGroup(ctx context.Context, g groupRef, columns []int, visit g
 	}
 	if err := r.start(g.block, pages[0]); err != nil {
 		return err
+	}
+	if judge != nil {
+		if err := r.hide(judge); err != nil {
+			return err
+		}
 	}
 	return visit(ctx, r)
 }

@@ -236,7 +236,7 @@ func (q *searching) inChunks(ctx context.Context, chunks []candidate, confirm bo
 			q.best.offer(h)
 		}
 	}
-	var c chunk
+	c := q.newChunk(ctx)
 	for _, from := range chunks {
 		if q.best.closedTo(from.newest) {
 			break

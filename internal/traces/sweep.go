@@ -116,7 +116,7 @@ func (s *sweep) inChunks(ctx context.Context, chunks []candidate, service string
 	wanted := func(n *run) bool {
 		return (service == "" || service == string(n.service)) && s.window.meets(n.newest) && s.inView(&n.trace)
 	}
-	var c chunk
+	c := s.newChunk(ctx)
 	for _, from := range chunks {
 		err := c.eachSpanOf(from.data, wanted, func(span *Span) {
 			if failure == nil && s.window.has(span.Start) {

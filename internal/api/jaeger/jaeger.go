@@ -43,7 +43,7 @@ func Register(s *api.Server) {
 
 func register(s *api.Server, refuse func(http.ResponseWriter, error), known *api.Parameters, routes map[string]func(*call) error) {
 	for pattern, serve := range routes {
-		s.HandleWith(pattern, api.Read, refuse, func(w http.ResponseWriter, r *http.Request) {
+		s.HandleQuery(pattern, refuse, func(w http.ResponseWriter, r *http.Request) {
 			c, err := newCall(s, w, r)
 			if err = cmp.Or(err, known.Check(r)); err == nil {
 				err = serve(c)

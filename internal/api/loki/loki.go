@@ -40,10 +40,10 @@ func Register(s *api.Server) {
 		"status/buildinfo":             buildInfo,
 	} {
 		for _, method := range []string{"GET ", "POST "} {
-			s.Handle(method+prefix+path, api.Read, serve(s, handler))
+			s.HandleQuery(method+prefix+path, api.Fail, serve(s, handler))
 		}
 	}
-	s.Handle("GET "+prefix+"tail", api.Read, func(w http.ResponseWriter, r *http.Request) { tail(s, catchingUp, w, r) })
+	s.HandleQuery("GET "+prefix+"tail", api.Fail, func(w http.ResponseWriter, r *http.Request) { tail(s, catchingUp, w, r) })
 	s.HandleWrite("POST "+prefix+"push", push)
 }
 

@@ -22,7 +22,7 @@ func Register(s *api.Server) {
 	held := new(direct.Held)
 	s.Collectors = append(s.Collectors, held.Collectors()...)
 	s.HandleWrite("POST /api/v1/write", remoteWrite)
-	s.Handle("POST /api/v1/read", api.Read, func(w http.ResponseWriter, r *http.Request) { newCall(s, w, r).remoteRead() })
+	s.HandleQuery("POST /api/v1/read", api.Fail, func(w http.ResponseWriter, r *http.Request) { newCall(s, w, r).remoteRead() })
 	for path, serve := range map[string]func(*call) (any, error){
 		"query":               (*call).instantQuery,
 		"query_range":         (*call).rangeQuery,
@@ -44,8 +44,8 @@ func Register(s *api.Server) {
 			c.held = held
 			c.reply(c.run(serve))
 		}
-		s.HandleWith("GET /api/v1/"+path, api.Read, Refuse, handler)
-		s.HandleWith("POST /api/v1/"+path, api.Read, Refuse, handler)
+		s.HandleQuery("GET /api/v1/"+path, Refuse, handler)
+		s.HandleQuery("POST /api/v1/"+path, Refuse, handler)
 	}
 }
 
@@ -95,7 +95,7 @@ func read[T any](c *call, s scope, run func(query.Client, context.Context) (T, e
 	}
 	ctx, cancel := context.WithTimeout(c.r.Context(), min(timeout, query.Timeout))
 	defer cancel()
-	client := query.Client{Hasher: c.server.Backend.Hasher(), Tenant: c.snapshot.Tenant}
+	client := query.Client{Hasher: c.server.Backend.Hasher(), Tenant: c.snapshot.Tenant, Only: c.snapshot.Only}
 	if !c.snapshot.Uncached {
 		client.Held = c.held
 	}

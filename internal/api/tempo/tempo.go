@@ -35,7 +35,7 @@ func Register(s *api.Server) {
 		"status/buildinfo":                (*call).buildInfo,
 		"{other...}":                      (*call).unsupported,
 	} {
-		s.Handle("GET /tempo/api/"+path, api.Read, func(w http.ResponseWriter, r *http.Request) {
+		s.HandleQuery("GET /tempo/api/"+path, api.Fail, func(w http.ResponseWriter, r *http.Request) {
 			q, err := s.QueryAcross(r, signal.Traces)
 			if err = cmp.Or(err, checkParameters(r)); err == nil {
 				err = serve(&call{server: s, w: w, r: r, query: q})

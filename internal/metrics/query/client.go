@@ -26,6 +26,8 @@ type Client struct {
 	Scanner signal.Scanner
 	Hasher  *keys.Hasher
 	Tenant  string
+	// Only is signal.Query's.
+	Only map[string]signal.Narrowing
 	// Held, which may be nil, has this node's earlier graphs, so that pieces send only their last steps.
 	Held *direct.Held
 }

@@ -138,7 +138,7 @@ func (c Client) askParts(ctx context.Context, d *directly) (notes Notes, err err
 	}
 	all, err := round.Map(ctx, numbers, func(ctx context.Context, number int) (Notes, error) {
 		part := d.Parts[number]
-		part.Recall(c.Held, c.Tenant)
+		part.Recall(c.Held, c.Tenant+"/"+c.Only[c.Tenant].Key())
 		own, err := c.askPart(ctx, d, number)
 		if err == nil && !part.Confirm() {
 			return c.askPart(ctx, d, number)

@@ -76,6 +76,7 @@ const (
 	listValues
 	listSeries
 	listMetadata // the series without its job
+	listFamilies // its name with its job, and with none
 )
 
 // listing asks for the distinct strings that some series give.
@@ -143,6 +144,11 @@ func (l *lister) visit(s *series.Series) error {
 		l.add([]byte(s.Name))
 	case l.what == listValues && l.label == model.JobLabel:
 		l.add([]byte(s.Job))
+	case l.what == listFamilies:
+		for _, job := range [...]string{s.Job, ""} {
+			l.scratch.B = series.AppendFamily(l.scratch.B[:0], s.Name, job)
+			l.add(l.scratch.B)
+		}
 	case l.what == listValues || l.what == listNames:
 		l.addPairs(s)
 	default:
@@ -259,12 +265,6 @@ func (c Client) Series(ctx context.Context, m Match) ([]labels.Labels, error) {
 func (c Client) SeriesAsSent(ctx context.Context, m Match) ([]labels.Labels, error) {
 	m.shown = sources.AsSent
 	return c.Series(ctx, m)
-}
-
-// Metadata returns, in order, each distinct description of matching metrics: a
-// name with the labels that package chunk gives to metadata.
-func (c Client) Metadata(ctx context.Context, m Match) ([]labels.Labels, error) {
-	return labelSets(c.list(ctx, m, series.Metadata, listMetadata, ""))
 }
 
 func labelSets(items []string, err error) ([]labels.Labels, error) {

@@ -72,6 +72,18 @@ func (s Selector) Narrowed(f *Filter, minTime, maxTime int64) Selector {
 	return s
 }
 
+// Requiring returns s with more matchers.
+func (s Selector) Requiring(matchers []*regex.Matcher) Selector {
+	s.Matchers = slices.Clip(s.Matchers)
+	s.ready = maps.Collect(maps.All(s.ready))
+	for _, m := range matchers {
+		given := &labels.Matcher{Type: m.Type, Name: m.Name, Value: m.Value} // a scan matches only with what is ready
+		s.Matchers = append(s.Matchers, given)
+		s.ready[given] = m
+	}
+	return s
+}
+
 // Filter is a Selector made ready for a scan.
 type Filter struct {
 	Selector

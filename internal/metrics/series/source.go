@@ -8,6 +8,8 @@ import (
 	"strconv"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"pail/internal/signal"
 )
 
 // Source says who sent some points of a series. It is stored as the first pair of the set, under
@@ -21,7 +23,7 @@ type Source struct {
 }
 
 // HiddenLabels are the labels of a Source, in order. An answer has them only if the query names them, or senders collide.
-var HiddenLabels = [...]string{"__replica__", "otel_scope_name", "otel_sender_id", "prometheus_replica"}
+var HiddenLabels = signal.SenderLabels
 
 // SentLabels are those by which a write gives its Source: its Labels in the same order, and then its Start. Only an import uses those of OTLP.
 // They are not UTF-8, so that no stored label has such a name.
