@@ -18,8 +18,8 @@ type labeller struct {
 	// What the current stream, its shared metadata and the current row say of a level.
 	ofStream, shared, own derive.Stated
 
-	list          []logql.Pair
-	stream, pairs []byte
+	list   []logql.Pair
+	stream []byte
 }
 
 func byName(a, b logql.Pair) int { return bytes.Compare(a.Name, b.Name) }
@@ -38,7 +38,7 @@ func (l *labeller) begin(stream, shared []byte) error {
 	l.stream = l.stream[:0]
 	for i, p := range l.list {
 		if i+1 == len(l.list) || !bytes.Equal(p.Name, l.list[i+1].Name) {
-			l.stream = group.AppendPair(l.stream, p.Name, p.Value)
+			l.stream = group.AppendValidPair(l.stream, p.Name, p.Value)
 		}
 	}
 	if err := l.holdLists(); err != nil {
@@ -50,6 +50,9 @@ func (l *labeller) begin(stream, shared []byte) error {
 // holdLists charges for l.list, and for the decoder's own list of the same pairs.
 func (l *labeller) holdLists() error { return l.builder.Hold(2 * cap(l.list) * group.PairBytes) }
 
+// levelBytes is the room that a row's pairs should leave for one of levelPairs.
+const levelBytes = 32
+
 // levelPairs holds the encoded metadata of each level.
 var levelPairs = func() (pairs [derive.Fatal + 1][]byte) {
 	for level := range pairs {
@@ -59,11 +62,10 @@ var levelPairs = func() (pairs [derive.Fatal + 1][]byte) {
 }()
 
 // add is group.Builder.Add for a row with an OTLP severity number, or zero. The
-// decoder has put in l.own what the row's metadata states.
+// decoder has put in l.own what the row's metadata states, and has no use for the memory after r.Pairs.
 func (l *labeller) add(r group.Row, severity int32) error {
 	if inID, better, needed := l.level(severity, r.Line); needed {
-		l.pairs = append(append(l.pairs[:0], r.Pairs...), levelPairs[inID]...)
-		r.Pairs = l.pairs
+		r.Pairs = append(r.Pairs, levelPairs[inID]...)
 		if l.builder.MayBeOld(r.Time) {
 			better = inID // or a filter would find the line's two copies under two levels
 		}

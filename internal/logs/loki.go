@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
+	"pail/internal/signal"
 )
 
 // pushDecoder is what the two encodings of a Loki push share, so that both give
@@ -20,6 +22,7 @@ type pushDecoder struct {
 	pairs, sorted, name, text, line []byte
 	list                            []logql.Pair
 	speller                         speller
+	keys                            knownKeys
 	// tooLong says that some were left out of pairs.
 	tooLong bool
 
@@ -28,25 +31,45 @@ type pushDecoder struct {
 	afterStream height
 }
 
-func newPushDecoder(b *group.Builder) *pushDecoder {
-	b.Ship()
-	return &pushDecoder{builder: b, labeller: labeller{builder: b}}
+var pushDecoders = sync.Pool{New: func() any { return new(pushDecoder) }}
+
+// decodePush returns the write whose streams read gives to the decoder.
+func decodePush(src signal.Source, read func(*pushDecoder) error) (signal.Write, error) {
+	return group.Build(src, func(b *group.Builder) error {
+		b.Ship()
+		d := pushDecoders.Get().(*pushDecoder)
+		d.builder, d.labeller.builder = b, b
+		err := read(d)
+		d.release()
+		return err
+	})
+}
+
+// release leaves d and the keys that it knows to another request, unless it has grown large.
+func (d *pushDecoder) release() {
+	pairs := cap(d.list) + cap(d.speller.hashes)
+	if pairs*speltBytes+cap(d.pairs)+cap(d.sorted)+cap(d.name)+cap(d.line)+cap(d.text)+d.originals.size() > maxPooledBytes {
+		return
+	}
+	d.builder, d.labeller.builder = nil, nil
+	d.dropPairs()
+	d.originals.lost = ""
+	pushDecoders.Put(d)
 }
 
 func (d *pushDecoder) addLabel(name, value []byte) {
-	if d.name = group.AppendName(d.name[:0], name); len(name) == 0 {
+	if len(name) == 0 {
 		d.refused = "a stream has a label without a name"
 	}
-	d.gather(name, value)
+	d.addMetadata(name, value)
 }
 
-func (d *pushDecoder) addMetadata(name, value []byte) {
-	d.name = group.AppendName(d.name[:0], name)
-	d.gather(name, value)
-}
-
-// gather adds a pair whose key has become d.name.
-func (d *pushDecoder) gather(key, value []byte) {
+func (d *pushDecoder) addMetadata(key, value []byte) {
+	if pairs := d.speller.gatherPlain(d.pairs, d.keys.nameOf(key), value); pairs != nil {
+		d.pairs = pairs
+		return
+	}
+	d.name = group.AppendName(d.name[:0], key)
 	var err error
 	d.pairs, err = d.speller.gather(d.pairs, d.name, value, spellingOf(asSent, key, d.name))
 	d.tooLong = d.tooLong || err != nil
@@ -72,11 +95,17 @@ func (d *pushDecoder) dropPairs() {
 
 // takePairs returns the gathered pairs in order of name.
 func (d *pushDecoder) takePairs() []byte {
-	d.list, d.sorted = group.ReadPairs(d.list[:0], d.pairs), d.sorted[:0]
-	slices.SortStableFunc(d.list, byName)
-	for _, p := range d.list {
-		d.sorted = group.AppendPair(d.sorted, p.Name, p.Value)
+	d.list = group.ReadPairs(d.list[:0], d.pairs)
+	if slices.IsSortedFunc(d.list, byName) {
+		d.pairs, d.sorted = d.sorted, d.pairs
+	} else {
+		slices.SortStableFunc(d.list, byName)
+		d.sorted = d.sorted[:0]
+		for _, p := range d.list {
+			d.sorted = group.AppendValidPair(d.sorted, p.Name, p.Value)
+		}
 	}
+	d.sorted = slices.Grow(d.sorted, levelBytes)
 	d.dropPairs()
 	return d.sorted
 }

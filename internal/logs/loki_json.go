@@ -13,19 +13,17 @@ import (
 	"github.com/buger/jsonparser"
 
 	"pail/internal/base/unixtime"
-	"pail/internal/logs/group"
 	"pail/internal/signal"
 	"pail/internal/signal/pack"
 )
 
 // DecodeLokiJSON turns the JSON form of a Loki push into a write.
 func DecodeLokiJSON(src signal.Source, body []byte) (signal.Write, error) {
-	return group.Build(src, func(b *group.Builder) error {
+	return decodePush(src, func(d *pushDecoder) error {
 		// jsonparser is quick because it is lenient, so the syntax is checked first.
 		if !json.Valid(body) {
 			return errors.New("the body is not valid JSON")
 		}
-		d := newPushDecoder(b)
 		streams := 0
 		stray, err := eachElement(body, "streams", "", func(stream []byte, kind jsonparser.ValueType) error {
 			streams++
@@ -38,7 +36,7 @@ func DecodeLokiJSON(src signal.Source, body []byte) (signal.Write, error) {
 		if streams == 0 {
 			return err
 		}
-		b.Reject(err.Error())
+		d.builder.Reject(err.Error())
 		return nil
 	})
 }

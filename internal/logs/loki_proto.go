@@ -7,17 +7,13 @@ import (
 	"strconv"
 	"strings"
 
-	"pail/internal/logs/group"
 	"pail/internal/signal"
 	"pail/internal/signal/pack"
 )
 
 // DecodeLokiProto turns a Loki PushRequest, no longer compressed, into a write.
 func DecodeLokiProto(src signal.Source, protobuf []byte) (signal.Write, error) {
-	return group.Build(src, func(b *group.Builder) error {
-		d := newPushDecoder(b)
-		return eachField(protobuf, 1, d.protoStream)
-	})
+	return decodePush(src, func(d *pushDecoder) error { return eachField(protobuf, 1, d.protoStream) })
 }
 
 func (d *pushDecoder) protoStream(message []byte) error {

@@ -32,11 +32,13 @@ func DecodeOTLP(src signal.Source, protobuf []byte) (signal.Write, error) {
 	})
 }
 
+// maxPooledBytes is the most memory that a decoder leaves to the next request, besides its knownKeys.
+const maxPooledBytes = 128 << 10
+
 var otlpDecoders = sync.Pool{New: func() any { return new(otlpDecoder) }}
 
 // release leaves d and the keys that it knows to another request, unless it has grown large.
 func (d *otlpDecoder) release() {
-	const maxPooledBytes = 128 << 10
 	pairs := cap(d.list) + cap(d.ofResource.hashes) + cap(d.ofScope.hashes) + cap(d.ofRecord.hashes)
 	if pairs*speltBytes+cap(d.pairs)+cap(d.sorted)+cap(d.name)+cap(d.line)+cap(d.text)+cap(d.path)+d.originals.size() > maxPooledBytes {
 		return
@@ -131,9 +133,9 @@ func (d *otlpDecoder) divideResource() {
 	isPromoted := d.takePromotion()
 	for _, p := range d.list {
 		if derive.IsStreamLabel(p.Name) || isPromoted != nil && isPromoted(string(p.Name)) {
-			d.stream = group.AppendPair(d.stream, p.Name, p.Value)
+			d.stream = group.AppendValidPair(d.stream, p.Name, p.Value)
 		} else {
-			d.resource = group.AppendPair(d.resource, p.Name, p.Value)
+			d.resource = group.AppendValidPair(d.resource, p.Name, p.Value)
 		}
 	}
 }
@@ -200,7 +202,7 @@ func (d *otlpDecoder) sortPairs(n int) error {
 		slices.SortStableFunc(first, byName)
 		d.sorted = d.sorted[:0]
 		for _, p := range d.list {
-			d.sorted = group.AppendPair(d.sorted, p.Name, p.Value)
+			d.sorted = group.AppendValidPair(d.sorted, p.Name, p.Value)
 		}
 		d.pairs, d.sorted = d.sorted, d.pairs
 	}
@@ -282,6 +284,7 @@ func (d *otlpDecoder) anyRecord(message []byte) error {
 	if err != nil {
 		return err
 	}
+	d.pairs = slices.Grow(d.pairs, levelBytes)
 	return d.addRow(&r, body, d.pairs, extra)
 }
 
@@ -378,6 +381,12 @@ func (d *otlpDecoder) addID(name string, id []byte, size int) error {
 func isSet(id []byte) bool { return slices.ContainsFunc(id, func(c byte) bool { return c != 0 }) }
 
 func (d *otlpDecoder) attribute(message []byte) error {
+	if key, text, ok := cutShortText(message); ok {
+		if pairs := d.speller.gatherPlain(d.pairs, d.plain.keys.nameOf(key), text); pairs != nil {
+			d.pairs = pairs
+			return nil
+		}
+	}
 	d.path = d.path[:0]
 	return d.flatten(message, 0, asSent, 0)
 }

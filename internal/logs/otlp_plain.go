@@ -9,20 +9,12 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"pail/internal/columns"
 	"pail/internal/logs/derive"
-	"pail/internal/logs/group"
-	"pail/internal/logs/logql/pipeline"
 	"pail/internal/signal/pack"
 )
 
-// The limits of a plain record keep it far below those of a row.
-const (
-	maxPlainBytes    = 64 << 10
-	maxPlainKeyBytes = 120 // so that the length of its name takes one byte
-	// maxKnownKeys bounds the memory of a plainReader, which then forgets them all.
-	maxKnownKeys = 4096
-)
+// maxPlainBytes keeps a plain record far below the limits of a row.
+const maxPlainBytes = 64 << 10
 
 // fieldNames are those that a record's own fields have as metadata.
 var fieldNames = []string{"severity_text", "severity_number", "trace_id", "span_id", "flags", "event_name"}
@@ -30,13 +22,16 @@ var fieldNames = []string{"severity_text", "severity_number", "trace_id", "span_
 // scopeFieldNames are those of its scope's fields.
 var scopeFieldNames = []string{"scope_name", "scope_version"}
 
+func isOfField(name string) bool {
+	return slices.Contains(fieldNames, name) || slices.Contains(scopeFieldNames, name)
+}
+
 // plainReader reads in one pass the records that need no repair, as nearly all are: they are short and
-// well formed, no attribute is a map, and no name is in another script or hides another. It cleans and hashes a key when it first meets it.
+// well formed, no attribute is a map, and no name is in another script or hides another.
 //
 // Its pairs are part of a write's id, so they must be those of otlpDecoder.anyRecord, byte for byte.
 type plainReader struct {
-	keys  columns.Interner
-	names []*cleanName // by the number of the key
+	keys knownKeys
 
 	outer *speller
 	scope uint64 // counts the calls of enter
@@ -45,17 +40,14 @@ type plainReader struct {
 
 	attributes   []plainAttribute // in the order of their names
 	texts, pairs []byte
+	severities   [32]severity // by number
 }
 
-// cleanName is what an attribute's key becomes.
-type cleanName struct {
-	text        string
-	head        uint64 // the first bytes of text, which order most names
-	hash        uint64
-	spelling    spelling
-	statesLevel bool
-	// clearIn is the last scope in which it was found to hide nothing.
-	clearIn uint64
+// severity remembers what a record's two fields of that name came to.
+type severity struct {
+	number      uint64
+	text, pairs []byte
+	stated      derive.Stated // by them alone
 }
 
 type plainAttribute struct {
@@ -93,15 +85,39 @@ func (p *plainReader) read(message []byte, r *record, own *derive.Stated) (pairs
 	}
 	own.Reset()
 	pairs = p.pairs[:0]
+	isStated := false
 	for _, a := range p.attributes {
-		pairs = appendPlainPair(pairs, a.name.text, a.value)
+		pairs = a.name.appendPair(pairs, a.value)
 		if a.name.statesLevel {
 			own.Note([]byte(a.name.text), a.value)
+			isStated = true
 		}
 	}
-	p.pairs = r.appendFields(pairs, own)
+	if isStated {
+		pairs = r.appendSeverity(pairs, own)
+	} else {
+		pairs = append(pairs, p.severityOf(r, own)...)
+	}
+	p.pairs = slices.Grow(r.appendOtherFields(pairs), levelBytes)
 	// A byte of ASCII stands on either side of each value, so one test serves them all, unless a length takes two bytes.
 	return p.pairs, utf8.Valid(p.pairs) || p.isEachValid(r)
+}
+
+// severityOf is record.appendSeverity, if own has been told nothing.
+func (p *plainReader) severityOf(r *record, own *derive.Stated) (pairs []byte) {
+	const longest = 32
+	if len(r.severityText) > longest {
+		return r.appendSeverity(nil, own)
+	}
+	s := &p.severities[r.severity%uint64(len(p.severities))]
+	if s.number != r.severity || string(s.text) != string(r.severityText) {
+		s.number = r.severity
+		s.text = append(s.text[:0], r.severityText...)
+		s.stated.Reset()
+		s.pairs = r.appendSeverity(s.pairs[:0], &s.stated)
+	}
+	own.Level, own.Numbered, own.OfLoggers = s.stated.Level, s.stated.Numbered, s.stated.OfLoggers
+	return s.pairs
 }
 
 func (p *plainReader) isEachValid(r *record) bool {
@@ -127,12 +143,12 @@ func (p *plainReader) addAttribute(message []byte) bool {
 	if len(key) == 0 || len(text) == 0 {
 		return true
 	}
-	if len(key) > maxPlainKeyBytes || len(p.attributes) == fewNames {
+	name := p.keys.nameOf(key)
+	if name == nil || name.isOfField || len(p.attributes) == fewNames {
 		return false
 	}
-	name := p.nameOf(key)
 	if name.clearIn != p.scope {
-		if name.text == "" || !pipeline.IsASCII(key) || p.outer.isHiddenBy(name.hash, name.spelling) || slices.Contains(fieldNames, name.text) || slices.Contains(scopeFieldNames, name.text) {
+		if p.outer.isHiddenBy(name.hash, name.spelling) {
 			return false
 		}
 		name.clearIn = p.scope
@@ -158,29 +174,11 @@ func (p *plainReader) insert(a plainAttribute) bool {
 	return true
 }
 
-func (p *plainReader) nameOf(key []byte) *cleanName {
-	if len(p.names) == maxKnownKeys {
-		p.keys.Reset()
-		p.names = p.names[:0]
-	}
-	number := int(p.keys.Add(key))
-	if number == len(p.names) {
-		name := group.AppendName(nil, key)
-		var head [8]byte
-		copy(head[:], name)
-		p.names = append(p.names, &cleanName{
-			text: string(name), head: binary.BigEndian.Uint64(head[:]), hash: xxh3.Hash(name),
-			spelling: spellingOf(asSent, key, name), statesLevel: derive.MayState(name),
-		})
-	}
-	return p.names[number]
-}
-
 // forget lets go of the request's bytes.
 func (p *plainReader) forget() { clear(p.attributes[:cap(p.attributes)]) }
 
-// appendFields appends the pairs of fieldNames that r has, and tells own of them.
-func (r *record) appendFields(pairs []byte, own *derive.Stated) []byte {
+// appendSeverity appends the pairs of the first two fieldNames that r has, and tells own of them.
+func (r *record) appendSeverity(pairs []byte, own *derive.Stated) []byte {
 	var scratch [32]byte
 	if len(r.severityText) > 0 {
 		pairs = appendPlainPair(pairs, "severity_text", r.severityText)
@@ -191,6 +189,11 @@ func (r *record) appendFields(pairs []byte, own *derive.Stated) []byte {
 		pairs = appendPlainPair(pairs, "severity_number", digits)
 		own.Note([]byte("severity_number"), digits)
 	}
+	return pairs
+}
+
+func (r *record) appendOtherFields(pairs []byte) []byte {
+	var scratch [32]byte
 	if isSet(r.traceID) {
 		pairs = appendPlainPair(pairs, "trace_id", hex.AppendEncode(scratch[:0], r.traceID))
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
 
@@ -64,14 +65,27 @@ func (s *speller) reset() {
 func (s *speller) gather(pairs, name, value []byte, sent spelling) ([]byte, error) {
 	longer, err := group.GatherPair(pairs, name, value)
 	if len(longer) > len(pairs) {
-		if n := len(s.hashes); n == cap(s.hashes) { // append would copy long lists far more often
-			s.spellings = slices.Grow(s.spellings, n)
-			s.hashes = slices.Grow(s.hashes, n)
-		}
-		s.spellings = append(s.spellings, sent)
-		s.hashes = append(s.hashes, xxh3.Hash(name))
+		s.note(xxh3.Hash(name), sent)
 	}
 	return longer, err
+}
+
+// gatherPlain is gather for a pair that needs no repair, and has no original. For any other it returns nil.
+func (s *speller) gatherPlain(pairs []byte, name *cleanName, value []byte) []byte {
+	if name == nil || len(value) == 0 || len(pairs)+len(name.text)+len(value) > group.MaxRowBytes || !utf8.Valid(value) {
+		return nil
+	}
+	s.note(name.hash, name.spelling)
+	return name.appendPair(pairs, value)
+}
+
+func (s *speller) note(hash uint64, sent spelling) {
+	if n := len(s.hashes); n == cap(s.hashes) { // append would copy long lists far more often
+		s.spellings = slices.Grow(s.spellings, n)
+		s.hashes = slices.Grow(s.hashes, n)
+	}
+	s.spellings = append(s.spellings, sent)
+	s.hashes = append(s.hashes, hash)
 }
 
 // find returns the pair that a name has in s or further out, by the name's hash.

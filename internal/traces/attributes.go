@@ -113,7 +113,7 @@ func newShredder(attributes []attribute) *shredder {
 	s := &shredder{others: make([]columnsOfKey, len(attributes))}
 	for i, a := range attributes {
 		key := []byte(a.key)
-		if code := conventions.code(key); code != 0 {
+		if code := conventions.Number(key); code != 0 {
 			s.conventional[code][a.kind] = byte(fixedColumns + i)
 		} else {
 			s.others[s.keys.Add(key)][a.kind] = byte(fixedColumns + i)

@@ -41,8 +41,8 @@ func TestChunkOfVersion3StillReads(t *testing.T) {
 	data, err := hex.DecodeString("03de0200000000000000000000000000000001000f756e6b6e6f776e5f7365727669636580c0e285e3682ec0940100000000000000bf843d8080b0e296b1c782e701c3940200000000000000bf843d8080b0e296b1c782e701003828b52ffd605e00750100240200cb02010347455400036f776efbac027892fc0123456789abcdef0000000000000003002b048282538be6ae")
 	require.NoError(t, err)
 	require.Equal(t, spansIn(t, w.Chunks...), spansIn(t, signal.Chunk{Keys: keys.All, Data: data}))
-	require.Equal(t, uint64(0x4a8d0bfb6addd194), xxh3.Hash(bytes.Join(conventions.keys, []byte(" "))))
-	require.Less(t, len(conventions.keys), 256)
+	require.Equal(t, uint64(0x4a8d0bfb6addd194), xxh3.Hash(bytes.Join(conventions.Names, []byte(" "))))
+	require.Less(t, len(conventions.Names), 256)
 }
 
 func TestPackedChunksHoldTheSpansThatWereSent(t *testing.T) {

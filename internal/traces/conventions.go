@@ -1,32 +1,10 @@
 package traces
 
-import (
-	"bytes"
-
-	"pail/internal/columns"
-)
+import "pail/internal/signal/pack"
 
 // conventions gives common attribute keys a number of one byte. It is part of
 // the chunk format: to change it, change chunkVersion.
-var conventions = newKeyTable(conventionalKeys)
-
-// keyTable numbers up to 255 keys from one.
-type keyTable struct {
-	keys    [][]byte // by number
-	numbers columns.Interner
-}
-
-func newKeyTable(list string) *keyTable {
-	t := &keyTable{keys: [][]byte{nil}}
-	for key := range bytes.FieldsSeq([]byte(list)) {
-		t.keys = append(t.keys, key)
-		t.numbers.Add(key)
-	}
-	return t
-}
-
-// code returns the number of a key, or zero if it has none.
-func (t *keyTable) code(key []byte) byte { return byte(t.numbers.Find(key) + 1) }
+var conventions = pack.NewVocabulary(conventionalKeys)
 
 // conventionalKeys are attribute names from OpenTelemetry's semantic conventions, present and past.
 const conventionalKeys = `

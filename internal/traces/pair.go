@@ -35,7 +35,7 @@ type pair struct {
 
 // appendKey appends the first half of an attribute in the short form.
 func appendKey(b, key []byte) []byte {
-	code := conventions.code(key)
+	code := conventions.Number(key)
 	b = append(b, code)
 	if code == 0 {
 		b = protowire.AppendBytes(b, validText(key))
@@ -91,11 +91,11 @@ type pairReader struct {
 // next moves to the next attribute, and reports whether there is one.
 func (r *pairReader) next() bool {
 	b := r.rest
-	if len(b) < 2 || int(b[0]) >= len(conventions.keys) {
+	if len(b) < 2 || int(b[0]) >= len(conventions.Names) {
 		return false
 	}
 	r.code = b[0]
-	r.key = conventions.keys[r.code]
+	r.key = conventions.Names[r.code]
 	b = b[1:]
 	if r.code == 0 {
 		var n int

@@ -55,7 +55,10 @@ func Check(n int64, wanted time.Duration) error {
 
 // WasTaken reports whether Check passes a time in Unix nanoseconds, or did before format 5. It then took the whole minutes of the 1970s.
 func WasTaken(nanos int64) bool {
-	isPastMinute := nanos%int64(time.Minute) == 0 && nanos/int64(time.Second) < firstRecent
+	if nanos >= firstRecent*int64(time.Second) {
+		return true
+	}
+	isPastMinute := nanos%int64(time.Minute) == 0
 	return isPastMinute && meant(nanos, time.Nanosecond) == time.Nanosecond || Check(nanos, time.Nanosecond) == nil
 }
 

@@ -56,7 +56,12 @@ type Row struct {
 type span struct{ start, end uint32 }
 
 // bare returns the bytes at s without their length.
-func (s span) bare(content []byte) []byte { return wire.NewReader(content[s.start:s.end]).Bytes() }
+func (s span) bare(content []byte) []byte {
+	for content[s.start] >= 0x80 {
+		s.start++
+	}
+	return content[s.start+1 : s.end : s.end]
+}
 
 // origin is a stream and the metadata that some of its rows share.
 type origin struct {

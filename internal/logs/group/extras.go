@@ -15,6 +15,9 @@ import (
 // fitExtras makes the extras of a group's rows fit in its columns, and returns those that the rows then share.
 // The group cannot be divided, since its parts would count beside the whole copy that a release without extras has stored.
 func (b *Builder) fitExtras(rows []row) (shared []byte) {
+	if len(b.extras) == 0 {
+		return nil
+	}
 	ofOrigin := b.origins[rows[0].origin].shared.bare(b.content.B)
 	room, needed := maxColumnBytes-len(ofOrigin), 0
 	for _, r := range rows {

@@ -75,8 +75,10 @@ func FuzzTheFixedCodeAgreesWithTheLibrary(f *testing.F) {
 }
 
 func TestKnownNamesHaveANumberEach(t *testing.T) {
-	require.Less(t, len(knownNames), 256)
-	require.Len(t, numberOfName, len(knownNames))
+	require.LessOrEqual(t, len(knownNames.Names), 256)
+	for number, name := range knownNames.Names {
+		require.EqualValues(t, number, knownNames.Number(name))
+	}
 }
 
 // groupOf returns a group of one row that has these codes and texts, and no shared pairs.

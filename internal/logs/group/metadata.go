@@ -7,9 +7,12 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/zeebo/xxh3"
+
 	"pail/internal/base/wire"
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/pipeline"
+	"pail/internal/signal/pack"
 )
 
 // A group's metadata is lists of pairs: the shared one, and then one for each row. A name
@@ -44,11 +47,9 @@ func (e *metadataEncoder) size() int {
 
 // addList adds encoded pairs, and one each for a row's place and arrival if it has them.
 func (e *metadataEncoder) addList(pairs, extra []byte, r row, arrival time.Time) {
-	for len(pairs) > 0 {
-		pairs = e.addPair(pairs)
-	}
-	for len(extra) > 0 {
-		extra = e.addPair(extra)
+	e.addPairs(pairs)
+	if len(extra) > 0 {
+		e.addPairs(extra)
 	}
 	if r.place != 0 && r.isEnclosed && !IsCoarse(r.time) {
 		e.addNumber(pipeline.PlaceName, pipeline.EnclosedMark, int64(r.place))
@@ -58,31 +59,36 @@ func (e *metadataEncoder) addList(pairs, extra []byte, r row, arrival time.Time)
 	if r.mayShareTime {
 		e.addNumber(pipeline.DelayName, "", arrival.UnixMicro()-r.time/int64(time.Microsecond))
 	}
-	e.codes.Count(endOfList)
+	e.codes.Byte(endOfList)
 }
 
 func (e *metadataEncoder) addNumber(name, prefix string, n int64) {
 	var digits [20]byte
 	start := len(e.added)
 	e.added = AppendPair(e.added, []byte(name), strconv.AppendInt(append(digits[:0], prefix...), n, 10))
-	e.addPair(e.added[start:])
+	e.addPairs(e.added[start:])
 }
 
-// addPair adds the first of some pairs, and returns the others.
-func (e *metadataEncoder) addPair(pairs []byte) (rest []byte) {
-	p, rest := cutPair(pairs)
-	if number, isNew := e.pairs.add(pairs[:len(pairs)-len(rest)]); !isNew {
-		e.codes.Count(oldPair + 2*number)
-		return rest
+func (e *metadataEncoder) addPairs(pairs []byte) {
+	for len(pairs) > 0 {
+		name, value, end := measureShortPair(pairs)
+		if end == 0 {
+			name, value, end = measurePair(pairs)
+		}
+		pair := pairs[:end]
+		pairs = pairs[end:]
+		if number, isNew := e.pairs.add(pair, xxh3.Hash(pair)); !isNew {
+			e.codes.Count(oldPair + 2*number)
+			continue
+		}
+		if number, isNew := e.names.add(pair[:value], pack.Glance(pair[:value])); isNew {
+			e.codes.Byte(newName)
+			writeName(&e.codes, &e.texts, pair[name:value])
+		} else {
+			e.codes.Count(newValue + 2*number)
+		}
+		e.texts.B = append(e.texts.B, pair[value:]...)
 	}
-	if number, isNew := e.names.add(p.Name); isNew {
-		e.codes.Count(newName)
-		writeName(&e.codes, &e.texts, p.Name)
-	} else {
-		e.codes.Count(newValue + 2*number)
-	}
-	e.texts.Bytes(p.Value)
-	return rest
 }
 
 // metadataDecoder decodes the metadata of one group after another.

@@ -1,19 +1,18 @@
 package group
 
 import (
-	"bytes"
-
 	"github.com/prometheus/prometheus/model/labels"
 
 	"pail/internal/base/wire"
 	"pail/internal/logs/logql"
+	"pail/internal/signal/pack"
 )
 
 // knownNames take one byte in a chunk. A group has few rows, so spelling out each of its
 // names once would take a tenth of it. They are the names that Pail's decoders give, the labels that
 // can name a service, those that Kubernetes log shippers add, and OpenTelemetry's semantic
 // conventions for resources and logs. They are part of the chunk format: to change them, change version.
-var knownNames = bytes.Fields([]byte(`
+var knownNames = pack.NewVocabulary(`
 detected_level severity_text severity_number trace_id span_id flags event_name scope_name scope_version
 
 service app application app_name name app_kubernetes_io_name container component workload job
@@ -34,20 +33,11 @@ error_type exception_type exception_message exception_stacktrace enduser_id user
 http_request_method http_response_status_code http_route url_scheme url_path url_query url_full user_agent_original
 client_address client_port server_address server_port network_peer_address network_peer_port
 rpc_system rpc_service rpc_method db_system_name db_namespace db_query_text messaging_system messaging_destination_name
-`))
-
-// numberOfName counts knownNames from one. Zero stands for a name that is spelt out.
-var numberOfName = func() map[string]byte {
-	numbers := make(map[string]byte, len(knownNames))
-	for i, name := range knownNames {
-		numbers[string(name)] = byte(i + 1)
-	}
-	return numbers
-}()
+`)
 
 // writeName writes a name's number to numbers, and the name to texts if it has none.
 func writeName(numbers, texts *wire.Writer, name []byte) {
-	number := numberOfName[string(name)]
+	number := knownNames.Number(name)
 	numbers.Byte(number)
 	if number == 0 {
 		texts.Bytes(name)
@@ -59,11 +49,11 @@ func readName(numbers, texts *wire.Reader) []byte {
 	if number == 0 {
 		return texts.Bytes()
 	}
-	if number > len(knownNames) {
+	if number >= len(knownNames.Names) {
 		numbers.Fail()
 		return nil
 	}
-	return knownNames[number-1]
+	return knownNames.Names[number]
 }
 
 // Stream is a stream's labels as a chunk holds them. Equal labels give equal bytes.

@@ -18,7 +18,11 @@ func AppendPair(pairs, name, value []byte) []byte {
 	if len(name) == 0 || len(value) == 0 {
 		return pairs
 	}
-	value = validText(value)
+	return AppendValidPair(pairs, name, validText(value))
+}
+
+// AppendValidPair is AppendPair for a pair that has been through it.
+func AppendValidPair(pairs, name, value []byte) []byte {
 	pairs = append(binary.AppendUvarint(pairs, uint64(len(name))), name...)
 	return append(binary.AppendUvarint(pairs, uint64(len(value))), value...)
 }
@@ -53,6 +57,22 @@ func cutPair(pairs []byte) (first logql.Pair, rest []byte) {
 		rest = r.B
 	}
 	return logql.Pair{Name: name, Value: value}, rest
+}
+
+// measurePair returns where the first of some encoded pairs has its name and its value's length, and where it ends.
+func measurePair(pairs []byte) (name, value, end int) {
+	size, name := binary.Uvarint(pairs)
+	value = name + int(size)
+	size, n := binary.Uvarint(pairs[value:])
+	return name, value, value + n + int(size)
+}
+
+// measureShortPair is measurePair, and is inlined. It returns zeros unless both lengths take one byte.
+func measureShortPair(pairs []byte) (name, value, end int) {
+	if value = 1 + int(pairs[0]); value > 0x80 || pairs[value] >= 0x80 {
+		return 0, 0, 0
+	}
+	return 1, value, value + 1 + int(pairs[value])
 }
 
 // cutShort is wire.Reader.Bytes for a text whose length takes one byte, as nearly

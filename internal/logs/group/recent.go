@@ -1,7 +1,5 @@
 package group
 
-import "github.com/zeebo/xxh3"
-
 const recentBits = 10
 
 // recent numbers texts from zero, and knows again those that it has met lately. One that it has forgotten gets a
@@ -13,8 +11,8 @@ type recent struct {
 }
 
 // add keeps text, which must not change before reset.
-func (r *recent) add(text []byte) (number int, isNew bool) {
-	slot := &r.slots[xxh3.Hash(text)>>(64-recentBits)]
+func (r *recent) add(text []byte, hash uint64) (number int, isNew bool) {
+	slot := &r.slots[hash>>(64-recentBits)]
 	if n := int(*slot); n < len(r.texts) && string(r.texts[n]) == string(text) {
 		return n, false
 	}

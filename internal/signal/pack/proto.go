@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 
@@ -43,13 +44,25 @@ func (f *Fields) Next() bool {
 		return false
 	}
 	f.start = f.end
-	// Most fields are short strings or messages with a low number.
-	if len(b) >= 2 && b[0]&0x87 == byte(protowire.BytesType) && b[0] >= 8 && b[1] < 0x80 && int(b[1]) <= len(b)-2 {
-		f.Num, f.Type, f.value = protowire.Number(b[0]>>3), protowire.BytesType, uint64(b[1])
-		f.end += 2 + int(b[1])
-		return true
+	if len(b) < 2 || b[0] < 8 {
+		return f.nextOfAnyShape(b)
 	}
-	return f.nextOfAnyShape(b)
+	// Most fields have a low number, and a time, a small number or a length of one or two bytes.
+	value, size := uint64(b[1]), 2
+	if value >= 0x80 && len(b) > 2 {
+		value, size = value&0x7f|uint64(b[2])<<7, 3
+	}
+	switch t, isSmall := protowire.Type(b[0]&0x87), b[size-1] < 0x80; {
+	case t == protowire.BytesType && isSmall && int(value) <= len(b)-size:
+		size += int(value)
+	case t == protowire.Fixed64Type && len(b) > 8:
+		value, size = binary.LittleEndian.Uint64(b[1:]), 9
+	case t != protowire.VarintType || !isSmall:
+		return f.nextOfAnyShape(b)
+	}
+	f.Num, f.Type, f.value = protowire.Number(b[0]>>3), protowire.Type(b[0]&7), value
+	f.end += size
+	return true
 }
 
 func (f *Fields) nextOfAnyShape(b []byte) bool {
