@@ -27,6 +27,12 @@ func (r *groupReader) release() {
 }
 
 func (r *groupReader) start(b *block, pages columns.Pages) error {
+	r.standOn(b, pages)
+	return r.decode(0, len(headColumns))
+}
+
+// standOn is start, but decodes no column.
+func (r *groupReader) standOn(b *block, pages columns.Pages) {
 	r.Pages, r.layout, r.hasRest = pages, b.blockLayout, false
 	r.hidden = r.hidden[:0]
 	shrink(r.vectors[:cap(r.vectors)], b.Groups[pages.Group].Size)
@@ -35,7 +41,6 @@ func (r *groupReader) start(b *block, pages columns.Pages) error {
 		r.vectors = append(r.vectors, columns.Vector{})
 	}
 	r.vectors = r.vectors[:read]
-	return r.decode(0, len(headColumns))
 }
 
 // shrink drops the strings of some vectors if they have room for far more than a row

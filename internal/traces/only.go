@@ -1,6 +1,7 @@
 package traces
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -108,16 +109,15 @@ func (c *chunk) dropHidden() error {
 
 // withOrigins adds what a judge needs to the columns of a read.
 func withOrigins(columns []int) []int {
-	at, found := slices.BinarySearch(columns, originColumn)
-	if columns == nil || found {
-		return columns
+	if columns == nil {
+		return nil
 	}
-	return slices.Insert(slices.Clone(columns), at, originColumn)
+	return slices.Compact(slices.Sorted(slices.Values(append([]int{serviceColumn, originColumn}, columns...))))
 }
 
-// hide follows start, in a row group that was read withOrigins.
+// hide follows standOn, in a row group that was read withOrigins.
 func (r *groupReader) hide(judge *resourceJudge) error {
-	if err := r.decode(originColumn, originColumn+1); err != nil {
+	if err := cmp.Or(r.decode(serviceColumn, serviceColumn+1), r.decode(originColumn, originColumn+1)); err != nil {
 		return err
 	}
 	var s Span

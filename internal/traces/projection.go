@@ -11,6 +11,8 @@ type projection struct {
 	fixed [fixedColumns]bool
 	// keys are those of the span's own attributes.
 	keys map[string]bool
+	// allKeys adds the span's other attributes, but with empty texts for their values.
+	allKeys bool
 }
 
 // projectionOf returns what is needed for some fields, with some more columns.
@@ -19,8 +21,11 @@ func projectionOf(fields []traceql.Field, more ...int) *projection {
 	for _, f := range fields {
 		ofSpan := f.Scope == traceql.SpanScope || f.Scope == traceql.Unscoped
 		switch {
-		case ofSpan && f.Intrinsic == traceql.Keys, f.Intrinsic == traceql.Pairs:
+		case f.Intrinsic == traceql.Pairs:
 			return nil
+		case ofSpan && f.Intrinsic == traceql.Keys:
+			p.allKeys = true
+			more = append(more, orderColumn, otherAttributesColumn)
 		case ofSpan && f.Intrinsic == traceql.Attribute:
 			p.keys[f.Key] = true
 			more = append(more, orderColumn, otherAttributesColumn)
@@ -86,7 +91,7 @@ func (r *groupReader) rowReader(p *projection) (func(row int, s *Span) error, er
 	if p == nil {
 		return r.readRest, nil
 	}
-	some := partReader{r, p.keys, make([]bool, len(r.vectors))}
+	some := partReader{r, p, make([]bool, len(r.vectors))}
 	for _, column := range p.columnsIn(r.layout)[len(headColumns):] {
 		if err := r.decode(column, column+1); err != nil {
 			return nil, err
@@ -98,8 +103,8 @@ func (r *groupReader) rowReader(p *projection) (func(row int, s *Span) error, er
 
 type partReader struct {
 	*groupReader
-	keys map[string]bool
-	has  []bool // by column
+	*projection
+	has []bool // by column
 }
 
 func (r partReader) read(row int, s *Span) error {
@@ -133,7 +138,7 @@ func (r partReader) readAttributes(row int, s *Span) (ok bool) {
 		switch {
 		case column == otherAttributesColumn && other.Next():
 			pair := other.Bytes()
-			if key, _ := cutField(pair); r.keys[string(key)] {
+			if key, _ := cutField(pair); r.allKeys || r.keys[string(key)] {
 				b = shorten(b, pair)
 			}
 		case column < fixedColumns || int(column) >= len(r.vectors):
@@ -144,6 +149,8 @@ func (r partReader) readAttributes(row int, s *Span) (ok bool) {
 				return false
 			}
 			b = r.layout.attributes[column-fixedColumns].appendPair(b, &r.vectors[column], i)
+		case r.allKeys:
+			b = appendText(append(b, r.layout.attributes[column-fixedColumns].shortKey...), nil)
 		}
 	}
 	r.attributes, s.attributes = b, b

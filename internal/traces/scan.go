@@ -257,6 +257,16 @@ type groupVisitor func(context.Context, *groupReader) error
 
 // readGroup fetches some columns of a row group, or all for nil, and lends visit a reader of them.
 func (s *scan) readGroup(ctx context.Context, g groupRef, columns []int, visit groupVisitor) error {
+	return s.fetchGroup(ctx, g, columns, func(ctx context.Context, r *groupReader) error {
+		if err := r.decode(0, len(headColumns)); err != nil {
+			return err
+		}
+		return visit(ctx, r)
+	})
+}
+
+// fetchGroup is readGroup, but decodes no column.
+func (s *scan) fetchGroup(ctx context.Context, g groupRef, columns []int, visit groupVisitor) error {
 	judge := s.newJudge(ctx)
 	if judge != nil {
 		columns = withOrigins(columns)
@@ -287,9 +297,7 @@ func (s *scan) readGroup(ctx context.Context, g groupRef, columns []int, visit g
 	if err := cmp.Or(err, fetching.Wait(), sched.Yield(ctx)); err != nil {
 		return err
 	}
-	if err := r.start(g.block, pages[0]); err != nil {
-		return err
-	}
+	r.standOn(g.block, pages[0])
 	if judge != nil {
 		if err := r.hide(judge); err != nil {
 			return err

@@ -34,7 +34,17 @@ type sweep struct {
 	// closedTo, unless it is nil, reports that no span is wanted that starts in this millisecond or earlier.
 	closedTo func(millis int64) bool
 
+	// reader, unless it is nil, reads in place of the sweep itself, which then needs no begin.
+	reader sweepReader
+
+	service  string // that every span must have, unless it is empty
 	searched atomic.Int64
+}
+
+// sweepReader reads what a sweep has chosen. It is given several row groups at once.
+type sweepReader interface {
+	inChunks(ctx context.Context, chunks []candidate) error
+	inGroup(ctx context.Context, g groupRef) error
 }
 
 type spanVisitor func(*Span, []traceql.Value) error
@@ -50,8 +60,12 @@ func newestOf(blocks []signal.Block) int64 {
 
 func (s *sweep) run(ctx context.Context) error {
 	narrow := narrowingOf(s.query)
+	s.service = narrow.service
+	if s.reader == nil {
+		s.reader = s
+	}
 	blocks := s.view.Blocks(s.window.millis())
-	if err := s.inTail(ctx, narrow.service, newestOf(blocks)); err != nil {
+	if err := s.inTail(ctx, newestOf(blocks)); err != nil {
 		return err
 	}
 	for wave := s.firstWave(2, blocksAtOnce); len(blocks) > 0 && s.wants(newestOf(blocks)); {
@@ -77,10 +91,10 @@ func (s *sweep) firstWave(small, full int) int {
 }
 
 // sieve returns a visitor, for one goroutine, that passes on the spans which the query may yield.
-func (s *sweep) sieve(ctx context.Context, memory *loan) func(*Span) error {
+func (s *sweep) sieve(ctx context.Context, memory *loan, begin func(*traceql.Evaluator) spanVisitor) func(*Span) error {
 	fields := newFieldReader(s.query.Fields, s.fields, memory.Add)
 	ev := s.query.Evaluator(ctx, memory.Add)
-	visit := s.begin(ev)
+	visit := begin(ev)
 	return func(span *Span) error {
 		values, err := fields.read(span)
 		if err != nil {
@@ -93,12 +107,12 @@ func (s *sweep) sieve(ctx context.Context, memory *loan) func(*Span) error {
 	}
 }
 
-func (s *sweep) inTail(ctx context.Context, service string, horizon int64) error {
-	chunks := s.candidates(s.window, pickService(service))
+func (s *sweep) inTail(ctx context.Context, horizon int64) error {
+	chunks := s.candidates(s.window, pickService(s.service))
 	slices.SortFunc(chunks, func(a, b candidate) int { return cmp.Compare(b.newest, a.newest) })
 	for wave := chunksInFirstWave; len(chunks) > 0 && s.wants(chunks[0].newest); wave *= 2 {
 		n := min(wave, len(chunks))
-		if err := s.inChunks(ctx, chunks[:n], service); err != nil {
+		if err := s.reader.inChunks(ctx, chunks[:n]); err != nil {
 			return err
 		}
 		if err := s.settle(ctx, max(horizon, chunks[n-1].newest)); err != nil {
@@ -109,25 +123,30 @@ func (s *sweep) inTail(ctx context.Context, service string, horizon int64) error
 	return nil
 }
 
-func (s *sweep) inChunks(ctx context.Context, chunks []candidate, service string) (failure error) {
+func (s *sweep) inChunks(ctx context.Context, chunks []candidate) error {
 	memory := newLoan(s.view.Charge)
 	defer memory.repay()
-	sieve := s.sieve(ctx, memory)
-	wanted := func(n *run) bool {
-		return (service == "" || service == string(n.service)) && s.window.meets(n.newest) && s.inView(&n.trace)
-	}
+	sieve := s.sieve(ctx, memory, s.begin)
 	c := s.newChunk(ctx)
 	for _, from := range chunks {
-		err := c.eachSpanOf(from.data, wanted, func(span *Span) {
-			if failure == nil && s.window.has(span.Start) {
-				failure = sieve(span)
-			}
-		})
-		if err := cmp.Or(err, failure, sched.Yield(ctx)); err != nil {
+		if err := s.inChunk(ctx, &c, from.data, sieve); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// inChunk lends visit the spans of a chunk that are in the view and the window. They come in the same order each time.
+func (s *sweep) inChunk(ctx context.Context, c *chunk, data []byte, visit func(*Span) error) (failure error) {
+	wanted := func(n *run) bool {
+		return (s.service == "" || s.service == string(n.service)) && s.window.meets(n.newest) && s.inView(&n.trace)
+	}
+	err := c.eachSpanOf(data, wanted, func(span *Span) {
+		if failure == nil && s.window.has(span.Start) {
+			failure = visit(span)
+		}
+	})
+	return cmp.Or(err, failure, sched.Yield(ctx))
 }
 
 func (s *sweep) inGroups(ctx context.Context, groups []groupRef, horizon int64) error {
@@ -137,10 +156,7 @@ func (s *sweep) inGroups(ctx context.Context, groups []groupRef, horizon int64) 
 			return errTooManySearched
 		}
 		n := min(wave, len(groups))
-		err := round.Each(ctx, groups[:n], n, func(ctx context.Context, g groupRef) error {
-			return s.readGroup(ctx, g, s.projection.columnsIn(g.block.blockLayout), s.inGroup)
-		})
-		if err != nil {
+		if err := round.Each(ctx, groups[:n], n, s.reader.inGroup); err != nil {
 			return err
 		}
 		if err := s.settle(ctx, max(horizon, groups[n-1].newest)); err != nil {
@@ -151,14 +167,18 @@ func (s *sweep) inGroups(ctx context.Context, groups []groupRef, horizon int64) 
 	return nil
 }
 
-func (s *sweep) inGroup(ctx context.Context, r *groupReader) error {
+func (s *sweep) inGroup(ctx context.Context, g groupRef) error {
+	return s.readGroup(ctx, g, s.projection.columnsIn(g.block.blockLayout), s.inRows)
+}
+
+func (s *sweep) inRows(ctx context.Context, r *groupReader) error {
 	readRest, err := r.rowReader(s.projection)
 	if err != nil {
 		return err
 	}
 	memory := newLoan(s.view.Charge)
 	defer memory.repay()
-	sieve := s.sieve(ctx, memory)
+	sieve := s.sieve(ctx, memory, s.begin)
 	var span Span
 	var searched int64
 	for row := range r.Rows {

@@ -101,12 +101,15 @@ func Measure(ctx context.Context, sc signal.Scanner, q *traceql.Query, w Window,
 	tab := signal.Tab{Charge: sc.Charge}
 	table := q.Metric.Table(grid, tab.Add)
 	request := scanRequest{Verb: measureVerb, Filter: Filter{Window: w}, TraceQL: traceQLRequest{Text: q.Text, Grid: grid}}
-	err := askTraceQL(ctx, sc, request, !q.SpanBySpan(), traceql.ReadGroup, func(groups []traceql.Group) (err error) {
-		for i := 0; i < len(groups) && err == nil; i++ {
-			err = table.Merge(groups[i].By, groups[i].Cells...)
+	var failure error
+	merge := func(r *wire.Reader) (nothing struct{}) { // as it is read, since cells take far more memory than their reply
+		if failure = cmp.Or(failure, table.ReadGroup(r), sched.Yield(ctx)); failure != nil {
+			r.Fail()
 		}
-		return err
-	})
+		return nothing
+	}
+	err := askTraceQL(ctx, sc, request, !q.SpanBySpan(), merge, func([]struct{}) error { return nil })
+	err = cmp.Or(failure, err)
 	if err != nil {
 		return nil, err
 	}

@@ -30,8 +30,7 @@ func (s *scan) answerTraceQL(ctx context.Context, request *scanRequest) ([]byte,
 		lists, err := s.values(ctx, q, w, places)
 		return replyOf(lists, traceql.WriteValues, err)
 	case q.Metric != nil:
-		groups, err := s.measure(ctx, q, w, asked.Grid)
-		return replyOf(groups, traceql.Group.Write, err)
+		return s.measure(ctx, q, w, asked.Grid)
 	}
 	matches, err := s.match(ctx, q, w, request.IDs, min(max(request.Limit, 1), MaxTraces), asked.Spans)
 	return replyOf(matches, Match.write, err)
@@ -80,6 +79,26 @@ func (s *scan) match(ctx context.Context, q *traceql.Query, w Window, only []ID,
 
 // resultVisitor is lent the start and the values of a span that a query yields. No lock is held.
 type resultVisitor func(start uint64, values []traceql.Value) error
+
+// spanUse is what a query does with the spans that it yields. Both ways must come to the same.
+type spanUse struct {
+	// begin returns what takes them one by one, in one goroutine.
+	begin func(*traceql.Evaluator) resultVisitor
+	// rows, unless it is nil, takes those that are chosen of a row group.
+	rows func(*frame) error
+	// once says that no span may be given twice.
+	once bool
+}
+
+// byRowsKey is for a context's value that keeps queries off the columns. Tests compare the two ways.
+type byRowsKey struct{}
+
+func (s *scan) useResults(ctx context.Context, q *traceql.Query, w Window, use spanUse) error {
+	if use.rows == nil || !q.SpanBySpan() || ctx.Value(byRowsKey{}) != nil {
+		return s.eachResult(ctx, q, w, use.begin)
+	}
+	return s.sweepColumns(ctx, q, w, use)
+}
 
 // eachResult visits, once each, the spans of a window that a query yields. It calls begin for each goroutine's visitor.
 func (s *scan) eachResult(ctx context.Context, q *traceql.Query, w Window, begin func(*traceql.Evaluator) resultVisitor) error {
@@ -133,10 +152,11 @@ func (s *scan) eachSpan(ctx context.Context, q *traceql.Query, w Window, begin f
 	})
 }
 
-func (s *scan) measure(ctx context.Context, q *traceql.Query, w Window, grid traceql.Grid) ([]traceql.Group, error) {
+func (s *scan) measure(ctx context.Context, q *traceql.Query, w Window, grid traceql.Grid) ([]byte, error) {
 	tab := signal.Tab{Charge: s.view.Charge}
 	table := q.Metric.Table(grid, tab.Add)
-	err := s.eachResult(ctx, q, w, func(ev *traceql.Evaluator) resultVisitor {
+	use := spanUse{once: q.Metric.CountsRepeats()}
+	use.begin = func(ev *traceql.Evaluator) resultVisitor {
 		var sample traceql.Sample
 		return func(start uint64, values []traceql.Value) error {
 			if err := ev.Sample(&sample, values); err != nil {
@@ -146,22 +166,36 @@ func (s *scan) measure(ctx context.Context, q *traceql.Query, w Window, grid tra
 			defer s.mu.Unlock()
 			return table.Add(start, &sample)
 		}
-	})
-	return table.Groups, err
+	}
+	if !q.Metric.Compares() {
+		use.rows = func(f *frame) error { return f.measure(q.Metric, table, &s.mu) }
+	}
+	if err := s.useResults(ctx, q, w, use); err != nil {
+		return nil, err
+	}
+	return table.Encode(ctx)
 }
 
 func (s *scan) values(ctx context.Context, q *traceql.Query, w Window, places []int) ([][]traceql.Value, error) {
 	found := newValueSets(len(places), s.view.Charge)
-	visit := func(_ uint64, values []traceql.Value) error {
+	add := func(list int, values []traceql.Value) error {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		for i, place := range places {
-			if err := found.add(i, values[place].Each); err != nil {
-				return err
-			}
-		}
-		return nil
+		return found.add(list, values[places[list]].Each)
 	}
-	err := s.eachResult(ctx, q, w, func(*traceql.Evaluator) resultVisitor { return visit })
+	visit := func(_ uint64, values []traceql.Value) (err error) {
+		for list := 0; list < len(places) && err == nil; list++ {
+			err = add(list, values)
+		}
+		return err
+	}
+	rows := func(f *frame) (err error) {
+		for list := 0; list < len(places) && err == nil; list++ {
+			place := places[list]
+			_, err = f.classify(q.Fields[place:place+1], func(values []traceql.Value) error { return add(list, values) })
+		}
+		return err
+	}
+	err := s.useResults(ctx, q, w, spanUse{begin: func(*traceql.Evaluator) resultVisitor { return visit }, rows: rows})
 	return found.lists, err
 }

@@ -3,7 +3,6 @@ package tempo
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"time"
 
 	"pail/internal/api"
@@ -69,7 +68,9 @@ func (c *call) measure(window traces.Window, grid traceql.Grid, writePoints func
 }
 
 func writePoint(w *api.JSONWriter, p traceql.Point) {
-	w.Raw(fmt.Sprintf(`{"timestampMs":"%d","value":`, p.Time/uint64(time.Millisecond)))
+	w.Raw(`{"timestampMs":"`)
+	w.Uint(p.Time / uint64(time.Millisecond))
+	w.Raw(`","value":`)
 	w.Double(p.Value)
 	w.Raw("}")
 }

@@ -45,10 +45,10 @@ func (t *Table) addToContrast(start uint64, s *Sample) (err error) {
 	}
 	one := Cell{Point: t.grid.pointOf(start), Count: 1}
 	for i := 0; i < len(s.group) && err == nil; i++ {
-		err = t.Merge([]Value{StringOf(t.metric.by[i].label), side, s.group[i]}, one)
+		err = t.merge([]Value{StringOf(t.metric.by[i].label), side, s.group[i]}, one)
 	}
 	for pairs := s.pairs; len(pairs) > 1 && err == nil; pairs = pairs[2:] {
-		err = t.Merge([]Value{pairs[0], side, pairs[1]}, one)
+		err = t.merge([]Value{pairs[0], side, pairs[1]}, one)
 	}
 	return err
 }
@@ -86,6 +86,7 @@ func totalOf(side []Group) Group {
 	for point, count := range counts {
 		total.Cells = append(total.Cells, Cell{Point: point, Count: count})
 	}
+	slices.SortFunc(total.Cells, compareCells)
 	return total
 }
 

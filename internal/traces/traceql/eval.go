@@ -55,12 +55,16 @@ func (ev *Evaluator) mayMake(items int) bool {
 
 // MayYield reports whether the query could yield a span, in some trace. The values are by the query's Fields.
 func (ev *Evaluator) MayYield(values []Value) (bool, error) {
+	ev.beginSpan(values)
+	passes := ev.value(ev.query.sieve, subject{values: values}).isTrue()
+	return passes, ev.err
+}
+
+func (ev *Evaluator) beginSpan(values []Value) {
 	for i := range values {
 		ev.work(len(values[i].Items) + len(values[i].Text)>>8) // which it took to read them
 	}
 	ev.items = 0
-	passes := ev.value(ev.query.sieve, subject{values: values}).isTrue()
-	return passes, ev.err
 }
 
 // subject is what an expression is about: the values of a span, or some spans of the trace.

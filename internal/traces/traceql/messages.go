@@ -1,12 +1,14 @@
 package traceql
 
 import (
+	"context"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
 	"pail/internal/base/wire"
+	"pail/internal/sched"
 )
 
 // Write encodes f for another node.
@@ -59,25 +61,79 @@ func (l Label) write(w *wire.Writer) {
 
 func readLabel(r *wire.Reader) Label { return Label{r.Text(), readValue(r)} }
 
-// Write encodes g for another node.
-func (g Group) Write(w *wire.Writer) {
-	WriteValues(g.By, w)
-	wire.WriteList(w, g.Cells, Cell.write)
-}
-
-// ReadGroup reads what Group.Write wrote.
-func ReadGroup(r *wire.Reader) Group { return Group{ReadValues(r), wire.ReadList(r, readCell)} }
-
-func (c Cell) write(w *wire.Writer) {
-	w.Int(int64(c.Point))
-	for _, f := range [...]float64{c.Bucket, c.Count, c.Sum, c.Min, c.Max} {
-		w.Fixed(math.Float64bits(f))
+// Encode returns the table's groups as a list, for another node.
+func (t *Table) Encode(ctx context.Context) ([]byte, error) {
+	var w wire.Writer
+	w.Count(len(t.groups))
+	for i := range t.groups {
+		if err := sched.Yield(ctx); err != nil {
+			return nil, err
+		}
+		g := &t.groups[i]
+		t.fold(g)
+		WriteValues(g.By, &w)
+		w.Grow(cellBytes * len(g.Cells))
+		w.Count(len(g.Cells))
+		point := 0
+		for _, c := range g.Cells {
+			c.write(&w, point)
+			point = c.Point
+		}
 	}
+	return w.B, nil
 }
 
-func readCell(r *wire.Reader) Cell {
-	float := func() float64 { return math.Float64frombits(r.Fixed()) }
-	return Cell{int(r.Int()), float(), float(), float(), float(), float()}
+// ReadGroup adds one of the groups that Encode wrote.
+func (t *Table) ReadGroup(r *wire.Reader) error {
+	by, point := ReadValues(r), 0
+	t.added = t.added[:0]
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		c := readCell(r, point)
+		t.added, point = append(t.added, c), c.Point
+	}
+	if r.Err() != nil {
+		return r.Err()
+	}
+	return t.merge(by, t.added...)
+}
+
+// write takes the point of the cell before. A quantile's cells are many, and most have one sample, which is a whole number.
+func (c Cell) write(w *wire.Writer, after int) {
+	isRange := math.Float64bits(c.Low) != math.Float64bits(c.High)
+	w.Count(c.Point - after)
+	if !isRange {
+		w.Uint(2 * uint64(c.Count))
+	} else {
+		w.Uint(2*uint64(c.Count) + 1)
+		writeNumber(w, c.High)
+	}
+	writeNumber(w, c.Low)
+}
+
+func readCell(r *wire.Reader, after int) Cell {
+	point, count := after+int(r.Uint()), r.Uint()
+	high := readNumber(r)
+	if isRange := count%2 == 1; isRange {
+		return Cell{point, float64(count / 2), readNumber(r), high}
+	}
+	return Cell{point, float64(count / 2), high, high}
+}
+
+// writeNumber writes a whole number plus one, or else a zero and the float's bits.
+func writeNumber(w *wire.Writer, f float64) {
+	if !math.Signbit(f) && f < 1<<53 && f == math.Trunc(f) {
+		w.Uint(uint64(f) + 1)
+		return
+	}
+	w.Uint(0)
+	w.Fixed(math.Float64bits(f))
+}
+
+func readNumber(r *wire.Reader) float64 {
+	if whole := r.Uint(); whole > 0 {
+		return float64(whole - 1)
+	}
+	return math.Float64frombits(r.Fixed())
 }
 
 // Write encodes s for another node.

@@ -2,7 +2,6 @@ package traceql
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
@@ -24,6 +23,7 @@ var metricFunctions = []string{rate, countOverTime, sumOverTime, minOverTime, ma
 type Metric struct {
 	function  string
 	of        expr // a constant, for those that only count
+	folding   folding
 	quantiles []float64
 	by        []grouping
 	then      []selection
@@ -40,6 +40,7 @@ type seriesValue struct {
 
 func (p *parser) metric() *Metric {
 	m := &Metric{function: p.accept(metricFunctions...), of: literal{IntOf(0)}}
+	m.folding = foldings[m.function]
 	p.expect("(")
 	if m.function == compareSpans {
 		p.contrast(m)
@@ -109,22 +110,6 @@ func unitOf(t Type) float64 {
 	return 1
 }
 
-// bucketOf returns the same number for the values that the function need not tell apart. It never falls as they rise.
-func (m *Metric) bucketOf(v float64) float64 {
-	switch m.function {
-	case quantileOverTime:
-		const dropped = 52 - 7 // bits, so that the values of a bucket are within a 128th of each other
-		return math.Float64frombits(math.Float64bits(v) >> dropped << dropped)
-	case histogramOverTime:
-		fraction, exponent := math.Frexp(max(v, 0))
-		if fraction > 0.5 && fraction < 1 {
-			return math.Ldexp(1, exponent)
-		}
-		return max(v, 0)
-	}
-	return 0
-}
-
 // Sample is what one span adds to a metric.
 type Sample struct {
 	group []Value
@@ -136,11 +121,7 @@ type Sample struct {
 // Sample sets s, whose memory it reuses, from the values of a span that the query has yielded.
 func (ev *Evaluator) Sample(s *Sample, values []Value) error {
 	m := ev.query.Metric
-	ev.items = 0
-	s.group = s.group[:0]
-	for _, g := range m.by {
-		s.group = append(s.group, g.keyOf(ev, values))
-	}
+	s.group, _ = ev.Group(s.group, values) // ev keeps its error
 	s.value = ev.value(m.of, subject{values: values})
 	if m.contrast != nil {
 		s.pairs = values[m.contrast.pairs].Items

@@ -34,15 +34,18 @@ type plot struct {
 
 // Series returns the metric's answer, in the order of its labels. The table cannot be used afterwards.
 func (t *Table) Series(ctx context.Context) ([]Series, error) {
-	if m := t.metric; len(m.by) == 0 && len(t.Groups) == 0 && (m.function == rate || m.function == countOverTime) {
-		t.Groups = []Group{{}}
+	if m := t.metric; len(m.by) == 0 && len(t.groups) == 0 && (m.function == rate || m.function == countOverTime) {
+		t.groups = []Group{{}}
 	}
-	slices.SortFunc(t.Groups, func(a, b Group) int { return slices.CompareFunc(a.By, b.By, Order) })
+	if err := t.foldAll(ctx); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(t.groups, func(a, b Group) int { return slices.CompareFunc(a.By, b.By, Order) })
 	p := plot{Table: t, steps: make([][]seriesValue, t.grid.Points)}
 	if t.metric.contrast != nil {
-		t.Groups = t.metric.contrast.commonest(t.Groups)
+		t.groups = t.metric.contrast.commonest(t.groups)
 	}
-	for _, g := range t.Groups {
+	for _, g := range t.groups {
 		if err := cmp.Or(p.addGroup(g), sched.Yield(ctx)); err != nil {
 			return nil, err
 		}
@@ -62,15 +65,23 @@ func (t *Table) Series(ctx context.Context) ([]Series, error) {
 	return slices.DeleteFunc(p.series, func(s Series) bool { return len(s.Points) == 0 }), nil
 }
 
+func (t *Table) foldAll(ctx context.Context) error {
+	for i := range t.groups {
+		t.fold(&t.groups[i])
+		if err := sched.Yield(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (p *plot) addGroup(g Group) error {
-	byPoint := func(a, b Cell) int { return cmp.Compare(a.Point, b.Point) }
-	byBucket := func(a, b Cell) int { return cmp.Compare(a.Bucket, b.Bucket) }
-	slices.SortFunc(g.Cells, func(a, b Cell) int { return cmp.Or(byPoint(a, b), byBucket(a, b)) })
 	switch p.metric.function {
 	case histogramOverTime:
+		byBucket := func(a, b Cell) int { return cmp.Compare(upperBound(a.Low), upperBound(b.Low)) }
 		slices.SortStableFunc(g.Cells, byBucket)
 		for cells := range runs(g.Cells, byBucket) {
-			if err := p.addSeries(g.By, cells, p.valueOf, Label{"__bucket", FloatOf(cells[0].Bucket / p.unit())}); err != nil {
+			if err := p.addSeries(g.By, cells, p.valueOf, Label{"__bucket", FloatOf(upperBound(cells[0].Low) / p.unit())}); err != nil {
 				return err
 			}
 		}
@@ -149,13 +160,13 @@ func (p *plot) valueOf(cells []Cell) float64 {
 	case rate:
 		return c.Count / (float64(p.grid.Step) / unitOf(Duration))
 	case sumOverTime:
-		return c.Sum / p.unit()
+		return c.Low / p.unit()
 	case minOverTime:
-		return c.Min / p.unit()
+		return c.Low / p.unit()
 	case maxOverTime:
-		return c.Max / p.unit()
+		return c.High / p.unit()
 	case avgOverTime:
-		return c.Sum / c.Count / p.unit()
+		return c.Low / c.Count / p.unit()
 	default:
 		return c.Count
 	}
@@ -176,7 +187,7 @@ func quantile(q float64, cells []Cell) float64 {
 		cells = cells[1:]
 	}
 	if rank <= 1 {
-		return cells[0].Min // which is that very sample
+		return cells[0].Low // which is that very sample
 	}
-	return cells[0].Max
+	return cells[0].High
 }

@@ -11,9 +11,8 @@ const (
 	// MaxPoints is the most points that a series may have.
 	MaxPoints = 11_000
 	maxSeries = 50_000
-	// The memory of a group and of a cell, with their places in maps.
+	// groupBytes is the memory of a group, with its place in a map.
 	groupBytes = 128
-	cellBytes  = 160
 )
 
 var errTooManySeries = refusal.OverLimit.Errorf("the query passes the limit of %d series: group by less", maxSeries)
@@ -32,18 +31,25 @@ func (g Grid) pointOf(start uint64) int {
 	return int((start-g.First-1)/g.Step) + 1
 }
 
+// startsOf returns the first and the last start of the spans that a point is of.
+func (g Grid) startsOf(point int) (first, last uint64) {
+	if point == 0 {
+		return 0, g.First
+	}
+	first = g.First + uint64(point-1)*g.Step + 1
+	return first, first + min(g.Step-1, math.MaxUint64-first)
+}
+
 // Table adds up the samples of a metric. Tables of different spans can be merged.
 type Table struct {
-	// Groups is all that another table needs of this one.
-	Groups []Group
-
-	metric *Metric
-	grid   Grid
-	charge func(bytes int) error
-	groups map[string]int
-	cells  map[cellKey]int
-	added  []Cell
-	key    []byte
+	metric  *Metric
+	grid    Grid
+	charge  func(bytes int) error
+	groups  []Group
+	places  map[string]int
+	earlier []Cell // for fold
+	added   []Cell
+	key     []byte
 	// keyRoom is the size of key that has been charged for.
 	keyRoom int
 }
@@ -52,22 +58,13 @@ type Table struct {
 type Group struct {
 	By    []Value
 	Cells []Cell
-}
-
-// Cell is the samples of a group at one point and in one bucket.
-type Cell struct {
-	Point                        int
-	Bucket, Count, Sum, Min, Max float64
-}
-
-type cellKey struct {
-	group, point int
-	bucket       float64
+	// folded is how many of the first cells are in order, and each the only one of its point and bucket.
+	folded int
 }
 
 // Table returns an empty table, which charges as it grows.
 func (m *Metric) Table(grid Grid, charge func(bytes int) error) *Table {
-	return &Table{metric: m, grid: grid, charge: charge, groups: map[string]int{}, cells: map[cellKey]int{}}
+	return &Table{metric: m, grid: grid, charge: charge, places: map[string]int{}}
 }
 
 // Add adds each number in the sample of a span. The span must not start after the last point.
@@ -81,35 +78,21 @@ func (t *Table) Add(start uint64, s *Sample) error {
 			continue
 		}
 		v := item.Float()
-		t.added = append(t.added, Cell{t.grid.pointOf(start), t.metric.bucketOf(v), 1, v, v, v})
+		t.added = append(t.added, Cell{t.grid.pointOf(start), 1, v, v})
 	}
 	if len(t.added) == 0 {
 		return nil
 	}
-	return t.Merge(s.group, t.added...)
+	return t.merge(s.group, t.added...)
 }
 
-// Merge adds some cells of a group.
-func (t *Table) Merge(by []Value, cells ...Cell) error {
-	place, err := t.placeOf(by)
+// merge adds some cells of a group.
+func (t *Table) merge(by []Value, cells ...Cell) error {
+	place, err := t.PlaceOf(by)
 	if err != nil {
 		return err
 	}
-	g := &t.Groups[place]
-	for _, c := range cells {
-		key := cellKey{place, c.Point, c.Bucket}
-		if i, known := t.cells[key]; known {
-			old := g.Cells[i]
-			g.Cells[i] = Cell{c.Point, c.Bucket, old.Count + c.Count, old.Sum + c.Sum, math.Min(old.Min, c.Min), math.Max(old.Max, c.Max)}
-			continue
-		}
-		if err := t.charge(cellBytes); err != nil {
-			return err
-		}
-		t.cells[key] = len(g.Cells)
-		g.Cells = append(g.Cells, c)
-	}
-	return nil
+	return t.addCells(&t.groups[place], cells...)
 }
 
 // reserveKey charges before a key is built, since by(...) may name one large value many times.
@@ -124,7 +107,8 @@ func (t *Table) reserveKey(size int) error {
 	return nil
 }
 
-func (t *Table) placeOf(by []Value) (int, error) {
+// PlaceOf returns the place of the group that has some values for by(...), and adds it if it is new.
+func (t *Table) PlaceOf(by []Value) (int, error) {
 	t.key = t.key[:0]
 	size := groupBytes
 	for _, v := range by {
@@ -134,13 +118,13 @@ func (t *Table) placeOf(by []Value) (int, error) {
 		}
 		t.key = v.AppendKey(t.key)
 	}
-	if place, known := t.groups[string(t.key)]; known {
+	if place, known := t.places[string(t.key)]; known {
 		return place, nil
 	}
-	if len(t.Groups) == maxSeries && t.metric.contrast == nil {
+	if len(t.groups) == maxSeries && t.metric.contrast == nil {
 		return 0, errTooManySeries
 	}
-	t.groups[string(t.key)] = len(t.Groups)
-	t.Groups = append(t.Groups, Group{By: slices.Clone(by)})
-	return len(t.Groups) - 1, t.charge(size + 2*len(t.key))
+	t.places[string(t.key)] = len(t.groups)
+	t.groups = append(t.groups, Group{By: slices.Clone(by)})
+	return len(t.groups) - 1, t.charge(size + 2*len(t.key))
 }

@@ -1,0 +1,245 @@
+package traces
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"pail/internal/sched"
+	"pail/internal/signal/pack"
+	"pail/internal/traces/traceql"
+)
+
+// frameRowBytes is about the memory that a frame takes for a row, besides the columns.
+const frameRowBytes = 64
+
+var frames pack.Pool[frame]
+
+// frame is some chosen rows of a row group, which a query evaluates a column at a time.
+//
+// The rows that have the same entries in the columns of some fields are a class. A term of the query is evaluated
+// for the first row of each class, by the code that evaluates any span, and holds for the rest.
+type frame struct {
+	*groupReader
+	groupRef
+	ctx     context.Context
+	decoded []bool  // by column
+	rows    []int32 // that are chosen, in order
+
+	query     *traceql.Query
+	evaluator *traceql.Evaluator
+	charge    func(bytes int) error
+	tested    int // how many times it has evaluated a row
+
+	frameBuffers
+}
+
+// frameBuffers are kept from one row group to the next.
+type frameBuffers struct {
+	chosen   []int32
+	classes  classes
+	entries  []int32
+	passing  []bool
+	numbers  []float64
+	ends     []int32 // of each class's numbers
+	measured []int32 // the class of each row, for those
+	places   []int32 // of each class's group in a table
+	subtotal traceql.Subtotal
+}
+
+// withFrame fetches some columns of a row group, and lends use a frame that has chosen no rows yet.
+func (s *scan) withFrame(ctx context.Context, g groupRef, columns []int, use func(*frame) error) error {
+	return s.fetchGroup(ctx, g, columns, func(ctx context.Context, r *groupReader) error {
+		memory := int64(frameRowBytes * r.Rows)
+		if err := s.view.Borrow(memory); err != nil {
+			return err
+		}
+		f := frames.Take()
+		defer func() {
+			*f = frame{frameBuffers: f.frameBuffers}
+			frames.Put(f)
+			_ = s.view.Borrow(-memory) // giving back cannot fail
+		}()
+		*f = frame{groupReader: r, groupRef: g, ctx: ctx, decoded: make([]bool, len(r.vectors)), frameBuffers: f.frameBuffers}
+		return use(f)
+	})
+}
+
+// need decodes those of some columns that are not decoded yet.
+func (f *frame) need(columns ...int) error {
+	for _, column := range columns {
+		if f.decoded[column] {
+			continue
+		}
+		if err := cmp.Or(f.decode(column, column+1), sched.Yield(f.ctx)); err != nil {
+			return err
+		}
+		f.decoded[column] = true
+	}
+	return nil
+}
+
+// columnsToChoose returns those that can leave a row of a group out of the view or a window. As a rule there are none.
+func (s *scan) columnsToChoose(g groupRef, w Window) (columns []int) {
+	if least, greatest := g.block.Groups[g.group].TextBounds(tenantColumn); least != s.view.Tenant || greatest != least || least == "" || s.view.Only != nil {
+		columns = append(columns, tenantColumn)
+	}
+	if len(s.deleted) > 0 || !s.view.Keys.Covers(g.block.Block.Contents().Keys) {
+		columns = append(columns, traceColumn)
+	}
+	if starts := g.block.startsIn(g.group); !w.has(starts.Start) || !w.has(starts.End) {
+		columns = append(columns, startColumn)
+	}
+	return columns
+}
+
+// choose chooses the rows that are in a scan's view and in a window.
+func (f *frame) choose(s *scan, w Window) error {
+	f.chosen = resized(f.chosen, f.Rows)
+	f.rows = f.chosen
+	for row := range f.rows {
+		f.rows[row] = int32(row)
+	}
+	for _, column := range s.columnsToChoose(f.groupRef, w) {
+		if err := f.need(column); err != nil {
+			return err
+		}
+		switch v := &f.vectors[column]; column {
+		case tenantColumn:
+			f.keepRows(func(_ int, row int32) bool { return string(f.tenant(int(row))) == s.view.Tenant })
+		case startColumn:
+			f.keepRows(func(_ int, row int32) bool { return w.has(uint64(v.Ints[row])) })
+		case traceColumn:
+			var last ID
+			inView := s.inView(&last)
+			f.keepRows(func(_ int, row int32) bool {
+				if id := v.Bytes(int(row)); !bytes.Equal(id, last[:]) {
+					copy(last[:], id)
+					inView = s.inView(&last)
+				}
+				return inView
+			})
+		}
+	}
+	return nil
+}
+
+// keepRows asks about each chosen row in order, with its place among them.
+func (f *frame) keepRows(wanted func(place int, row int32) bool) {
+	kept := 0
+	for place, row := range f.rows {
+		f.rows[kept] = row
+		if wanted(place, row) {
+			kept++
+		}
+	}
+	f.rows = f.rows[:kept]
+}
+
+// duration needs the columns of starts and durations.
+func (f *frame) duration(row int32) int64 {
+	start := uint64(f.vectors[startColumn].Ints[row])
+	return int64(traceql.Between(start, start+uint64(f.vectors[durationColumn].Ints[row])))
+}
+
+// keep leaves out the rows that do not meet a condition.
+func (f *frame) keep(condition traceql.Term) error {
+	if test := condition.DurationTest(); test != nil {
+		if err := f.need(startColumn, durationColumn); err != nil {
+			return err
+		}
+		f.keepRows(func(_ int, row int32) bool { return test(f.duration(row)) })
+		return nil
+	}
+	f.passing = f.passing[:0]
+	classes, err := f.classify(condition.Fields, func(values []traceql.Value) error {
+		passes, err := f.evaluator.Passes(condition, values)
+		f.passing = append(f.passing, passes)
+		return err
+	})
+	if err == nil {
+		f.keepRows(func(place int, _ int32) bool { return f.passing[classes[place]] })
+	}
+	return err
+}
+
+// measure adds the chosen rows to a table, which a lock guards.
+func (f *frame) measure(m *traceql.Metric, table *traceql.Table, lock sync.Locker) error {
+	isDuration := m.Measured().IsDuration()
+	samples, err := len(f.rows), f.need(startColumn)
+	if err == nil && isDuration {
+		err = f.need(durationColumn)
+	} else if err == nil {
+		samples, err = f.findNumbers(m.Measured())
+	}
+	if err != nil {
+		return err
+	}
+	groups, err := f.findGroups(m, table, lock)
+	if err != nil {
+		return err
+	}
+	if arrays := samples - len(f.rows); arrays > 0 {
+		if err := f.charge(frameRowBytes * arrays); err != nil {
+			return err
+		}
+	}
+	f.subtotal.Reset(table, samples)
+	starts := f.vectors[startColumn].Ints
+	for place, row := range f.rows {
+		group, start := f.places[groups[place]], uint64(starts[row])
+		if isDuration {
+			f.subtotal.Add(group, start, float64(f.duration(row)))
+			continue
+		}
+		for _, number := range f.numbersOf(f.measured[place]) {
+			f.subtotal.Add(group, start, number)
+		}
+	}
+	lock.Lock()
+	defer lock.Unlock()
+	return table.AddSubtotal(&f.subtotal)
+}
+
+func (f *frame) numbersOf(class int32) []float64 { return f.numbers[f.ends[class]:f.ends[class+1]] }
+
+// findNumbers evaluates a term, and leaves out the rows for which it has no number. It returns how many numbers the rest have.
+func (f *frame) findNumbers(term traceql.Term) (samples int, err error) {
+	f.numbers, f.ends, f.measured = f.numbers[:0], append(f.ends[:0], 0), f.measured[:0]
+	classes, err := f.classify(term.Fields, func(values []traceql.Value) (err error) {
+		f.numbers, err = f.evaluator.AppendMeasures(f.numbers, term, values)
+		f.ends = append(f.ends, int32(len(f.numbers)))
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	f.keepRows(func(place int, _ int32) bool {
+		n := len(f.numbersOf(classes[place]))
+		if samples += n; n > 0 {
+			f.measured = append(f.measured, classes[place])
+		}
+		return n > 0
+	})
+	return samples, nil
+}
+
+// findGroups returns the classes for by(...), and sets the place of each in the table.
+func (f *frame) findGroups(m *traceql.Metric, table *traceql.Table, lock sync.Locker) ([]int32, error) {
+	var group []traceql.Value
+	f.places = f.places[:0]
+	return f.classify(m.Grouped(), func(values []traceql.Value) (err error) {
+		if group, err = f.evaluator.Group(group, values); err != nil {
+			return err
+		}
+		lock.Lock()
+		defer lock.Unlock()
+		place, err := table.PlaceOf(group)
+		f.places = append(f.places, int32(place))
+		return err
+	})
+}
+
+func resized[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

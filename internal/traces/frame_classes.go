@@ -1,0 +1,253 @@
+package traces
+
+import (
+	"bytes"
+	"slices"
+
+	"pail/internal/columns"
+	"pail/internal/sched"
+	"pail/internal/traces/traceql"
+)
+
+// columnsOf returns the columns of a block from which a field's value follows.
+func columnsOf(f traceql.Field, b *blockLayout) (columns []int) {
+	switch f.Intrinsic {
+	case traceql.Name:
+		return []int{nameColumn}
+	case traceql.TraceID:
+		return []int{traceColumn}
+	case traceql.SpanDuration:
+		return []int{durationColumn, startColumn}
+	case traceql.EventTimeSinceStart:
+		return []int{restColumn, startColumn}
+	case traceql.ParentID:
+		return []int{spanColumn, parentBackColumn, parentColumn}
+	}
+	if isAttribute := f.Intrinsic == traceql.Attribute || f.Intrinsic == traceql.Keys; isAttribute && (f.Scope == traceql.SpanScope || f.Scope == traceql.Unscoped) {
+		columns = []int{otherAttributesColumn, orderColumn}
+		for i, a := range b.attributes {
+			if f.Intrinsic == traceql.Attribute && a.key == f.Key {
+				columns = append(columns, fixedColumns+i)
+			}
+		}
+		if f.Scope == traceql.SpanScope {
+			return columns
+		}
+	}
+	if column := columnOf(f); column != originColumn {
+		return append(columns, column)
+	}
+	return append(columns, serviceColumn, originColumn)
+}
+
+// classify returns the class of each chosen row, by some fields. It lends visit the values of each class, in the order of their numbers.
+func (f *frame) classify(fields []traceql.Field, visit func(values []traceql.Value) error) ([]int32, error) {
+	reader := partReader{f.groupReader, projectionOf(fields), make([]bool, len(f.vectors))}
+	f.classes.reset(len(f.rows))
+	for i, field := range fields {
+		if slices.Contains(fields[:i], field) {
+			continue
+		}
+		columns := columnsOf(field, f.layout)
+		if err := f.need(columns...); err != nil {
+			return nil, err
+		}
+		for _, column := range columns {
+			reader.has[column] = true
+		}
+		f.divideBy(field, columns)
+	}
+	values := newFieldReader(f.query.Fields, fields, f.charge)
+	var span Span
+	next := int32(0)
+	for place, class := range f.classes.of {
+		if class != next {
+			continue
+		}
+		if next++; next%pieceRows == 0 {
+			if err := sched.Yield(f.ctx); err != nil {
+				return nil, err
+			}
+		}
+		row := int(f.rows[place])
+		reader.readSomeOfHead(row, &span)
+		if err := reader.read(row, &span); err != nil {
+			return nil, err
+		}
+		read, err := values.read(&span)
+		if err == nil {
+			err = visit(read)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	f.tested += int(next)
+	return f.classes.of, nil
+}
+
+// readSomeOfHead is readHead for the columns that r has.
+func (r partReader) readSomeOfHead(row int, s *Span) {
+	v := r.vectors
+	if r.has[traceColumn] {
+		copy(s.Trace[:], v[traceColumn].Bytes(row))
+	}
+	if r.has[serviceColumn] {
+		s.Service = v[serviceColumn].Bytes(row)
+	}
+	if r.has[nameColumn] {
+		s.Name = v[nameColumn].Bytes(row)
+	}
+	if r.has[startColumn] {
+		s.Start = uint64(v[startColumn].Ints[row])
+	}
+	if r.has[durationColumn] {
+		s.End = s.Start + uint64(v[durationColumn].Ints[row])
+	}
+}
+
+// divideBy parts the rows that may differ in a field, which has these columns.
+func (f *frame) divideBy(field traceql.Field, columns []int) {
+	switch field.Intrinsic {
+	case traceql.SpanDuration, traceql.SpanID, traceql.ParentID:
+		f.classes.divideAll()
+		return
+	}
+	holders := 0 // of an attribute of the span's
+	for _, column := range columns {
+		switch {
+		case column == orderColumn && field.Intrinsic == traceql.Attribute:
+		case column == otherAttributesColumn && field.Intrinsic == traceql.Attribute:
+			if f.divideByOthers(field.Key) {
+				holders++
+			}
+		case !f.block.Groups[f.group].Empty(column):
+			f.divideByColumn(column)
+			if column >= fixedColumns {
+				holders++
+			}
+		}
+	}
+	if holders > 1 { // a span may repeat a key, and the first counts
+		f.divideByColumn(orderColumn)
+	}
+}
+
+func (f *frame) divideByColumn(column int) {
+	if f.classes.count == len(f.rows) {
+		return
+	}
+	v := &f.vectors[column]
+	f.entries = resized(f.entries, len(f.rows))
+	// First each row gets the place of its value plus one, or zero for none.
+	for place, row := range f.rows {
+		if len(v.Ends) == 0 {
+			f.entries[place] = row + 1
+		} else if first, end := v.Row(int(row)); first < end {
+			f.entries[place] = int32(end)
+		} else {
+			f.entries[place] = 0
+		}
+	}
+	count := v.Strings.Len()
+	if len(v.Ints) > 0 {
+		count = f.classes.numberInts(f.entries, v.Ints)
+	} else if len(v.Index) > 0 {
+		for place, value := range f.entries {
+			if value > 0 {
+				f.entries[place] = v.Index[value-1] + 1
+			}
+		}
+	}
+	f.classes.divide(f.entries, count+1)
+}
+
+// divideByOthers parts the rows by those of their attributes that have no column, if a key may be among them. It reports whether it may be in any.
+func (f *frame) divideByOthers(key string) bool {
+	v, text := &f.vectors[otherAttributesColumn], []byte(key)
+	if len(v.Strings.Data) == 0 || !bytes.Contains(v.Strings.Data, text) {
+		return false
+	}
+	mayHave := make([]bool, v.Strings.Len())
+	for entry := range mayHave {
+		mayHave[entry] = bytes.Contains(v.Strings.At(entry), text)
+	}
+	f.entries = resized(f.entries, len(f.rows))
+	for place, row := range f.rows {
+		f.entries[place] = 0
+		if entry := v.Entry(int(row)); mayHave[entry] {
+			f.entries[place] = int32(entry + 1)
+		}
+	}
+	f.classes.divide(f.entries, len(mayHave)+1)
+	return true
+}
+
+// classes divides some rows into ever more classes, which it numbers in the order of their first rows.
+type classes struct {
+	of    []int32 // each row
+	count int
+
+	dense     []int32 // a class plus one, by an earlier class and an entry
+	numbering columns.Numbering
+}
+
+// reset puts so many rows in one class.
+func (c *classes) reset(rows int) {
+	c.of, c.count = resized(c.of, rows), min(rows, 1)
+	clear(c.of)
+}
+
+// divideAll gives each row a class of its own.
+func (c *classes) divideAll() {
+	for row := range c.of {
+		c.of[row] = int32(row)
+	}
+	c.count = len(c.of)
+}
+
+// divide parts the rows whose entries differ. Those are below a bound.
+func (c *classes) divide(entries []int32, bound int) {
+	count := int32(0)
+	if pairs := c.count * bound; pairs <= 4*len(c.of) {
+		c.dense = resized(c.dense, pairs)
+		clear(c.dense)
+		for row, entry := range entries {
+			class := &c.dense[int(c.of[row])*bound+int(entry)]
+			if *class == 0 {
+				count++
+				*class = count
+			}
+			c.of[row] = *class - 1
+		}
+	} else {
+		c.numbering.Reset(len(c.of))
+		for row, entry := range entries {
+			c.of[row] = c.numbering.Add(uint64(c.of[row])<<32|uint64(entry), count)
+			count = max(count, c.of[row]+1)
+		}
+	}
+	c.count = int(count)
+}
+
+// numberInts replaces each entry, which is zero or a place in ints plus one, by one that is the same for equal integers. It returns the greatest.
+func (c *classes) numberInts(entries []int32, ints []int64) int {
+	least, greatest := slices.Min(ints), slices.Max(ints)
+	isNarrow := uint64(greatest-least) < uint64(len(entries))
+	if !isNarrow {
+		c.numbering.Reset(len(entries))
+	}
+	for row, place := range entries {
+		switch {
+		case place == 0:
+		case isNarrow:
+			entries[row] = int32(ints[place-1]-least) + 1
+		default:
+			entries[row] = c.numbering.Add(uint64(ints[place-1]), int32(c.numbering.Len())) + 1
+		}
+	}
+	if isNarrow {
+		return int(greatest-least) + 1
+	}
+	return c.numbering.Len()
+}

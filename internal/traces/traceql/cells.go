@@ -1,0 +1,167 @@
+package traceql
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"unsafe"
+
+	"pail/internal/columns"
+)
+
+// Cell is some samples of a group at one point and in one bucket.
+type Cell struct {
+	Point int
+	Count float64
+	// Low and High are the least and the greatest sample. For a function that adds them up, both are the sum.
+	Low, High float64
+}
+
+const cellBytes = int(unsafe.Sizeof(Cell{}))
+
+// folding says which samples of a point share a cell, and what it keeps of them.
+type folding uint8
+
+const (
+	toExtremes folding = iota
+	toSum
+	toQuantileBuckets
+	toPowersOfTwo
+)
+
+var foldings = map[string]folding{sumOverTime: toSum, avgOverTime: toSum, quantileOverTime: toQuantileBuckets, histogramOverTime: toPowersOfTwo}
+
+// bucketBits are a float's sign, its exponent and seven bits of its fraction. So the samples of a quantile's bucket are within a 128th of each other.
+const bucketBits = 19
+
+// bucketOf returns the same number for the samples that the function need not tell apart. Those are all between two values.
+func (f folding) bucketOf(v float64) uint64 {
+	switch {
+	case f < toQuantileBuckets || v == 0:
+		return 0
+	case f == toQuantileBuckets:
+		return math.Float64bits(v) >> (64 - bucketBits)
+	case v < 0:
+		return 0
+	}
+	return powerOf(upperBound(v))
+}
+
+// upperBound returns where the bucket of a histogram ends that has a sample.
+func upperBound(v float64) float64 {
+	fraction, exponent := math.Frexp(max(v, 0))
+	if fraction > 0.5 && fraction < 1 {
+		return math.Ldexp(1, exponent)
+	}
+	return max(v, 0)
+}
+
+// powerOf numbers the powers of two and infinity, from one up.
+func powerOf(bound float64) uint64 {
+	const least, greatest = -1074, 1024
+	return uint64(min(math.Ilogb(bound), greatest) - least + 1)
+}
+
+// join adds a cell to another of its point and bucket.
+func (f folding) join(to *Cell, c Cell) {
+	to.Count += c.Count
+	if f == toSum {
+		to.Low += c.Low
+		to.High = to.Low
+	} else {
+		to.Low, to.High = min(to.Low, c.Low), max(to.High, c.High)
+	}
+}
+
+func compareCells(a, b Cell) int {
+	if a.Point != b.Point {
+		return a.Point - b.Point
+	}
+	return cmp.Compare(a.Low, b.Low)
+}
+
+// fold sorts the cells that a group has been given since it was last folded, and joins those of one point and bucket.
+func (t *Table) fold(g *Group) {
+	if g.folded == len(g.Cells) {
+		return
+	}
+	slices.SortFunc(g.Cells[g.folded:], compareCells)
+	t.earlier = append(t.earlier[:0], g.Cells[:g.folded]...)
+	earlier, later := t.earlier, g.Cells[g.folded:]
+	all := g.Cells[:0] // which never overtakes later
+	var lastBucket uint64
+	for len(earlier)+len(later) > 0 {
+		var c Cell
+		if len(later) == 0 || len(earlier) > 0 && compareCells(earlier[0], later[0]) <= 0 {
+			c, earlier = earlier[0], earlier[1:]
+		} else {
+			c, later = later[0], later[1:]
+		}
+		bucket := t.metric.folding.bucketOf(c.Low)
+		if last := len(all) - 1; last >= 0 && all[last].Point == c.Point && bucket == lastBucket {
+			t.metric.folding.join(&all[last], c)
+		} else {
+			all, lastBucket = append(all, c), bucket
+		}
+	}
+	g.Cells, g.folded = all, len(all)
+}
+
+// addCells folds a group only when it is full, and leaves a third of it free. So each cell is sorted once, and merged a few times.
+func (t *Table) addCells(g *Group, cells ...Cell) error {
+	if len(g.Cells)+len(cells) > cap(g.Cells) {
+		t.fold(g)
+		if room := len(cells) + len(g.Cells) + len(g.Cells)/2; room > cap(g.Cells) {
+			if err := t.charge(cellBytes * (room - cap(g.Cells))); err != nil {
+				return err
+			}
+			g.Cells = append(make([]Cell, 0, room), g.Cells...)
+		}
+	}
+	g.Cells = append(g.Cells, cells...)
+	return nil
+}
+
+// Subtotal adds up many samples for a Table, with no need for its lock. Its zero value is ready for Reset.
+type Subtotal struct {
+	folding folding
+	grid    Grid
+	places  columns.Numbering // of the cells
+	cells   []Cell
+	groups  []int32 // of each cell
+	// The last sample's point has the starts from first to last, and so has the next one's as a rule.
+	point       int
+	first, last uint64
+}
+
+// Reset empties s, and makes room for so many samples.
+func (s *Subtotal) Reset(t *Table, samples int) {
+	s.places.Reset(samples)
+	*s = Subtotal{folding: t.metric.folding, grid: t.grid, places: s.places, cells: s.cells[:0], groups: s.groups[:0], first: 1}
+}
+
+// Add adds a sample to the group that has a place in the table. Its span must not start after the last point.
+func (s *Subtotal) Add(group int32, start uint64, v float64) {
+	if start < s.first || start > s.last {
+		s.point = s.grid.pointOf(start)
+		s.first, s.last = s.grid.startsOf(s.point)
+	}
+	const pointBits = 24
+	key := (uint64(group)<<pointBits|uint64(s.point))<<bucketBits | s.folding.bucketOf(v)
+	c := Cell{s.point, 1, v, v}
+	if place := s.places.Add(key, int32(len(s.cells))); int(place) < len(s.cells) {
+		s.folding.join(&s.cells[place], c)
+		return
+	}
+	s.cells, s.groups = append(s.cells, c), append(s.groups, group)
+}
+
+// AddSubtotal adds all the samples of s.
+func (t *Table) AddSubtotal(s *Subtotal) error {
+	for i, c := range s.cells {
+		if err := t.addCells(&t.groups[s.groups[i]], c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
