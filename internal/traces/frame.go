@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 
 	"pail/internal/sched"
 	"pail/internal/signal/pack"
@@ -45,7 +44,6 @@ type frameBuffers struct {
 	numbers  []float64
 	ends     []int32 // of each class's numbers
 	measured []int32 // the class of each row, for those
-	places   []int32 // of each class's group in a table
 	subtotal traceql.Subtotal
 }
 
@@ -165,8 +163,8 @@ func (f *frame) keep(condition traceql.Term) error {
 	return err
 }
 
-// measure adds the chosen rows to a table, which a lock guards.
-func (f *frame) measure(m *traceql.Metric, table *traceql.Table, lock sync.Locker) error {
+// measure adds the chosen rows to a table.
+func (f *frame) measure(m *traceql.Metric, table *traceql.Table) error {
 	isDuration := m.Measured().IsDuration()
 	samples, err := len(f.rows), f.need(startColumn)
 	if err == nil && isDuration {
@@ -177,19 +175,20 @@ func (f *frame) measure(m *traceql.Metric, table *traceql.Table, lock sync.Locke
 	if err != nil {
 		return err
 	}
-	groups, err := f.findGroups(m, table, lock)
-	if err != nil {
-		return err
-	}
 	if arrays := samples - len(f.rows); arrays > 0 {
 		if err := f.charge(frameRowBytes * arrays); err != nil {
 			return err
 		}
 	}
 	f.subtotal.Reset(table, samples)
+	defer f.subtotal.Release()
+	groups, err := f.findGroups(m)
+	if err != nil {
+		return err
+	}
 	starts := f.vectors[startColumn].Ints
 	for place, row := range f.rows {
-		group, start := f.places[groups[place]], uint64(starts[row])
+		group, start := groups[place], uint64(starts[row])
 		if isDuration {
 			f.subtotal.Add(group, start, float64(f.duration(row)))
 			continue
@@ -198,9 +197,7 @@ func (f *frame) measure(m *traceql.Metric, table *traceql.Table, lock sync.Locke
 			f.subtotal.Add(group, start, number)
 		}
 	}
-	lock.Lock()
-	defer lock.Unlock()
-	return table.AddSubtotal(&f.subtotal)
+	return f.subtotal.Flush()
 }
 
 func (f *frame) numbersOf(class int32) []float64 { return f.numbers[f.ends[class]:f.ends[class+1]] }
@@ -226,19 +223,14 @@ func (f *frame) findNumbers(term traceql.Term) (samples int, err error) {
 	return samples, nil
 }
 
-// findGroups returns the classes for by(...), and sets the place of each in the table.
-func (f *frame) findGroups(m *traceql.Metric, table *traceql.Table, lock sync.Locker) ([]int32, error) {
+// findGroups returns the classes for by(...), and gives the subtotal a group for each.
+func (f *frame) findGroups(m *traceql.Metric) ([]int32, error) {
 	var group []traceql.Value
-	f.places = f.places[:0]
 	return f.classify(m.Grouped(), func(values []traceql.Value) (err error) {
 		if group, err = f.evaluator.Group(group, values); err != nil {
 			return err
 		}
-		lock.Lock()
-		defer lock.Unlock()
-		place, err := table.PlaceOf(group)
-		f.places = append(f.places, int32(place))
-		return err
+		return f.subtotal.AddGroup(group)
 	})
 }
 

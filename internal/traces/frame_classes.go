@@ -113,6 +113,9 @@ func (f *frame) divideBy(field traceql.Field, columns []int) {
 		f.classes.divideAll()
 		return
 	}
+	if field.Scope == traceql.Unscoped && field.Intrinsic == traceql.Attribute && f.allHave(field.Key, columns) {
+		columns = slices.DeleteFunc(columns, func(column int) bool { return column == serviceColumn || column == originColumn })
+	}
 	holders := 0 // of an attribute of the span's
 	for _, column := range columns {
 		switch {
@@ -131,6 +134,13 @@ func (f *frame) divideBy(field traceql.Field, columns []int) {
 	if holders > 1 { // a span may repeat a key, and the first counts
 		f.divideByColumn(orderColumn)
 	}
+}
+
+// allHave reports whether every row has a value in one of an attribute's columns, so that its resource's cannot show.
+func (f *frame) allHave(key string, columns []int) bool {
+	stored := &f.block.Groups[f.group]
+	mayBeEmptyBefore := bytes.Contains(f.vectors[otherAttributesColumn].Strings.Data, []byte(key))
+	return !mayBeEmptyBefore && slices.ContainsFunc(columns, func(column int) bool { return column >= fixedColumns && stored.Values(column) == f.Rows })
 }
 
 func (f *frame) divideByColumn(column int) {

@@ -162,13 +162,11 @@ func (s *scan) measure(ctx context.Context, q *traceql.Query, w Window, grid tra
 			if err := ev.Sample(&sample, values); err != nil {
 				return err
 			}
-			s.mu.Lock()
-			defer s.mu.Unlock()
 			return table.Add(start, &sample)
 		}
 	}
 	if !q.Metric.Compares() {
-		use.rows = func(f *frame) error { return f.measure(q.Metric, table, &s.mu) }
+		use.rows = func(f *frame) error { return f.measure(q.Metric, table) }
 	}
 	if err := s.useResults(ctx, q, w, use); err != nil {
 		return nil, err

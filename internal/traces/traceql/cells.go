@@ -2,11 +2,13 @@ package traceql
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 	"unsafe"
 
-	"pail/internal/columns"
+	"pail/internal/base/round"
+	"pail/internal/sched"
 )
 
 // Cell is some samples of a group at one point and in one bucket.
@@ -85,9 +87,9 @@ func (t *Table) fold(g *Group) {
 	if g.folded == len(g.Cells) {
 		return
 	}
-	slices.SortFunc(g.Cells[g.folded:], compareCells)
-	t.earlier = append(t.earlier[:0], g.Cells[:g.folded]...)
-	earlier, later := t.earlier, g.Cells[g.folded:]
+	later := g.Cells[g.folded:]
+	slices.SortFunc(later, compareCells)
+	earlier := slices.Clone(g.Cells[:g.folded])
 	all := g.Cells[:0] // which never overtakes later
 	var lastBucket uint64
 	for len(earlier)+len(later) > 0 {
@@ -109,10 +111,12 @@ func (t *Table) fold(g *Group) {
 
 // addCells folds a group only when it is full, and leaves a third of it free. So each cell is sorted once, and merged a few times.
 func (t *Table) addCells(g *Group, cells ...Cell) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	if len(g.Cells)+len(cells) > cap(g.Cells) {
 		t.fold(g)
 		if room := len(cells) + len(g.Cells) + len(g.Cells)/2; room > cap(g.Cells) {
-			if err := t.charge(cellBytes * (room - cap(g.Cells))); err != nil {
+			if err := t.chargeLocking(cellBytes * (room - cap(g.Cells))); err != nil {
 				return err
 			}
 			g.Cells = append(make([]Cell, 0, room), g.Cells...)
@@ -122,46 +126,18 @@ func (t *Table) addCells(g *Group, cells ...Cell) error {
 	return nil
 }
 
-// Subtotal adds up many samples for a Table, with no need for its lock. Its zero value is ready for Reset.
-type Subtotal struct {
-	folding folding
-	grid    Grid
-	places  columns.Numbering // of the cells
-	cells   []Cell
-	groups  []int32 // of each cell
-	// The last sample's point has the starts from first to last, and so has the next one's as a rule.
-	point       int
-	first, last uint64
-}
-
-// Reset empties s, and makes room for so many samples.
-func (s *Subtotal) Reset(t *Table, samples int) {
-	s.places.Reset(samples)
-	*s = Subtotal{folding: t.metric.folding, grid: t.grid, places: s.places, cells: s.cells[:0], groups: s.groups[:0], first: 1}
-}
-
-// Add adds a sample to the group that has a place in the table. Its span must not start after the last point.
-func (s *Subtotal) Add(group int32, start uint64, v float64) {
-	if start < s.first || start > s.last {
-		s.point = s.grid.pointOf(start)
-		s.first, s.last = s.grid.startsOf(s.point)
-	}
-	const pointBits = 24
-	key := (uint64(group)<<pointBits|uint64(s.point))<<bucketBits | s.folding.bucketOf(v)
-	c := Cell{s.point, 1, v, v}
-	if place := s.places.Add(key, int32(len(s.cells))); int(place) < len(s.cells) {
-		s.folding.join(&s.cells[place], c)
-		return
-	}
-	s.cells, s.groups = append(s.cells, c), append(s.groups, group)
-}
-
-// AddSubtotal adds all the samples of s.
-func (t *Table) AddSubtotal(s *Subtotal) error {
-	for i, c := range s.cells {
-		if err := t.addCells(&t.groups[s.groups[i]], c); err != nil {
-			return err
+// foldAll is for when no more samples come.
+func (t *Table) foldAll(ctx context.Context) error {
+	const atOnce = 16
+	unfolded := slices.DeleteFunc(slices.Clone(t.groups), func(g *Group) bool { return len(g.Cells) == g.folded })
+	shares := slices.Collect(slices.Chunk(unfolded, 1+len(unfolded)/atOnce))
+	return round.Each(ctx, shares, atOnce, func(ctx context.Context, groups []*Group) error {
+		for _, g := range groups {
+			if err := sched.Yield(ctx); err != nil {
+				return err
+			}
+			t.fold(g)
 		}
-	}
-	return nil
+		return nil
+	})
 }

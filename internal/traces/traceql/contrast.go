@@ -55,12 +55,12 @@ func (t *Table) addToContrast(start uint64, s *Sample) (err error) {
 
 // commonest takes sorted groups, and keeps the largest of each attribute and side. An attribute that loses some gets a group with no side.
 // Each side of an attribute also gets a group with no value, which is the total of all its values.
-func (c *contrast) commonest(groups []Group) (kept []Group) {
-	by := func(i int) func(a, b Group) int { return func(a, b Group) int { return Order(a.By[i], b.By[i]) } }
+func (c *contrast) commonest(groups []*Group) (kept []*Group) {
+	by := func(i int) func(a, b *Group) int { return func(a, b *Group) int { return Order(a.By[i], b.By[i]) } }
 	for attribute := range runs(groups, by(0)) {
 		losesSome := false
 		for side := range runs(attribute, by(1)) {
-			slices.SortFunc(side, func(a, b Group) int {
+			slices.SortFunc(side, func(a, b *Group) int {
 				return cmp.Or(cmp.Compare(countOf(b.Cells), countOf(a.Cells)), Order(a.By[2], b.By[2]))
 			})
 			kept = append(kept, side[:min(uint64(len(side)), c.most)]...)
@@ -68,21 +68,21 @@ func (c *contrast) commonest(groups []Group) (kept []Group) {
 			losesSome = losesSome || uint64(len(side)) > c.most
 		}
 		if losesSome {
-			kept = append(kept, Group{By: []Value{attribute[0].By[0], {}, {}}})
+			kept = append(kept, &Group{By: []Value{attribute[0].By[0], {}, {}}})
 		}
 	}
 	return kept
 }
 
 // totalOf adds up the groups of one attribute and side.
-func totalOf(side []Group) Group {
+func totalOf(side []*Group) *Group {
 	counts := map[int]float64{}
 	for _, g := range side {
 		for _, cell := range g.Cells {
 			counts[cell.Point] += cell.Count
 		}
 	}
-	total := Group{By: []Value{side[0].By[0], StringOf(side[0].By[1].Text + "_total"), {}}}
+	total := &Group{By: []Value{side[0].By[0], StringOf(side[0].By[1].Text + "_total"), {}}}
 	for point, count := range counts {
 		total.Cells = append(total.Cells, Cell{Point: point, Count: count})
 	}
@@ -90,7 +90,7 @@ func totalOf(side []Group) Group {
 	return total
 }
 
-func contrastLabels(g Group) []Label {
+func contrastLabels(g *Group) []Label {
 	side := Label{"__meta_type", g.By[1]}
 	if side.Value.Type == Nil {
 		side = Label{"__meta_error", StringOf("__too_many_values__")}

@@ -63,14 +63,15 @@ func readLabel(r *wire.Reader) Label { return Label{r.Text(), readValue(r)} }
 
 // Encode returns the table's groups as a list, for another node.
 func (t *Table) Encode(ctx context.Context) ([]byte, error) {
+	if err := t.foldAll(ctx); err != nil {
+		return nil, err
+	}
 	var w wire.Writer
 	w.Count(len(t.groups))
-	for i := range t.groups {
+	for _, g := range t.groups {
 		if err := sched.Yield(ctx); err != nil {
 			return nil, err
 		}
-		g := &t.groups[i]
-		t.fold(g)
 		WriteValues(g.By, &w)
 		w.Grow(cellBytes * len(g.Cells))
 		w.Count(len(g.Cells))
@@ -86,15 +87,15 @@ func (t *Table) Encode(ctx context.Context) ([]byte, error) {
 // ReadGroup adds one of the groups that Encode wrote.
 func (t *Table) ReadGroup(r *wire.Reader) error {
 	by, point := ReadValues(r), 0
-	t.added = t.added[:0]
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+	cells := wire.ReadList(r, func(r *wire.Reader) Cell {
 		c := readCell(r, point)
-		t.added, point = append(t.added, c), c.Point
-	}
+		point = c.Point
+		return c
+	})
 	if r.Err() != nil {
 		return r.Err()
 	}
-	return t.merge(by, t.added...)
+	return t.merge(by, cells...)
 }
 
 // write takes the point of the cell before. A quantile's cells are many, and most have one sample, which is a whole number.

@@ -116,6 +116,7 @@ type Sample struct {
 	value Value
 	// For compare, the value is whether the span meets the condition, and the group has its intrinsics.
 	pairs []Value
+	cells []Cell // for Table.Add
 }
 
 // Sample sets s, whose memory it reuses, from the values of a span that the query has yielded.

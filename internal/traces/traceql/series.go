@@ -35,12 +35,12 @@ type plot struct {
 // Series returns the metric's answer, in the order of its labels. The table cannot be used afterwards.
 func (t *Table) Series(ctx context.Context) ([]Series, error) {
 	if m := t.metric; len(m.by) == 0 && len(t.groups) == 0 && (m.function == rate || m.function == countOverTime) {
-		t.groups = []Group{{}}
+		t.groups = []*Group{{}}
 	}
 	if err := t.foldAll(ctx); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(t.groups, func(a, b Group) int { return slices.CompareFunc(a.By, b.By, Order) })
+	slices.SortFunc(t.groups, func(a, b *Group) int { return slices.CompareFunc(a.By, b.By, Order) })
 	p := plot{Table: t, steps: make([][]seriesValue, t.grid.Points)}
 	if t.metric.contrast != nil {
 		t.groups = t.metric.contrast.commonest(t.groups)
@@ -65,17 +65,7 @@ func (t *Table) Series(ctx context.Context) ([]Series, error) {
 	return slices.DeleteFunc(p.series, func(s Series) bool { return len(s.Points) == 0 }), nil
 }
 
-func (t *Table) foldAll(ctx context.Context) error {
-	for i := range t.groups {
-		t.fold(&t.groups[i])
-		if err := sched.Yield(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (p *plot) addGroup(g Group) error {
+func (p *plot) addGroup(g *Group) error {
 	switch p.metric.function {
 	case histogramOverTime:
 		byBucket := func(a, b Cell) int { return cmp.Compare(upperBound(a.Low), upperBound(b.Low)) }

@@ -3,6 +3,7 @@ package traceql
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"pail/internal/base/refusal"
 )
@@ -40,16 +41,16 @@ func (g Grid) startsOf(point int) (first, last uint64) {
 	return first, first + min(g.Step-1, math.MaxUint64-first)
 }
 
-// Table adds up the samples of a metric. Tables of different spans can be merged.
+// Table adds up the samples of a metric. Tables of different spans can be merged. Samples may be added concurrently.
 type Table struct {
-	metric  *Metric
-	grid    Grid
-	charge  func(bytes int) error
-	groups  []Group
-	places  map[string]int
-	earlier []Cell // for fold
-	added   []Cell
-	key     []byte
+	metric *Metric
+	grid   Grid
+
+	mu     sync.Mutex // which may be taken while a group's is held
+	charge func(bytes int) error
+	groups []*Group
+	byKey  map[string]*Group
+	key    []byte
 	// keyRoom is the size of key that has been charged for.
 	keyRoom int
 }
@@ -57,6 +58,7 @@ type Table struct {
 // Group is the samples that share their values for by(...).
 type Group struct {
 	By    []Value
+	mu    sync.Mutex
 	Cells []Cell
 	// folded is how many of the first cells are in order, and each the only one of its point and bucket.
 	folded int
@@ -64,7 +66,7 @@ type Group struct {
 
 // Table returns an empty table, which charges as it grows.
 func (m *Metric) Table(grid Grid, charge func(bytes int) error) *Table {
-	return &Table{metric: m, grid: grid, charge: charge, places: map[string]int{}}
+	return &Table{metric: m, grid: grid, charge: charge, byKey: map[string]*Group{}}
 }
 
 // Add adds each number in the sample of a span. The span must not start after the last point.
@@ -72,27 +74,27 @@ func (t *Table) Add(start uint64, s *Sample) error {
 	if t.metric.contrast != nil {
 		return t.addToContrast(start, s)
 	}
-	t.added = t.added[:0]
+	s.cells = s.cells[:0]
 	for item := range s.value.Each {
 		if !item.isMeasure() {
 			continue
 		}
 		v := item.Float()
-		t.added = append(t.added, Cell{t.grid.pointOf(start), 1, v, v})
+		s.cells = append(s.cells, Cell{t.grid.pointOf(start), 1, v, v})
 	}
-	if len(t.added) == 0 {
+	if len(s.cells) == 0 {
 		return nil
 	}
-	return t.merge(s.group, t.added...)
+	return t.merge(s.group, s.cells...)
 }
 
 // merge adds some cells of a group.
 func (t *Table) merge(by []Value, cells ...Cell) error {
-	place, err := t.PlaceOf(by)
+	g, err := t.groupOf(by)
 	if err != nil {
 		return err
 	}
-	return t.addCells(&t.groups[place], cells...)
+	return t.addCells(g, cells...)
 }
 
 // reserveKey charges before a key is built, since by(...) may name one large value many times.
@@ -107,24 +109,33 @@ func (t *Table) reserveKey(size int) error {
 	return nil
 }
 
-// PlaceOf returns the place of the group that has some values for by(...), and adds it if it is new.
-func (t *Table) PlaceOf(by []Value) (int, error) {
+func (t *Table) chargeLocking(bytes int) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.charge(bytes)
+}
+
+// groupOf returns the group that has some values for by(...), and adds it if it is new.
+func (t *Table) groupOf(by []Value) (*Group, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	t.key = t.key[:0]
 	size := groupBytes
 	for _, v := range by {
 		size += v.Size()
 		if err := t.reserveKey(size); err != nil {
-			return 0, err
+			return nil, err
 		}
 		t.key = v.AppendKey(t.key)
 	}
-	if place, known := t.places[string(t.key)]; known {
-		return place, nil
+	if g := t.byKey[string(t.key)]; g != nil {
+		return g, nil
 	}
 	if len(t.groups) == maxSeries && t.metric.contrast == nil {
-		return 0, errTooManySeries
+		return nil, errTooManySeries
 	}
-	t.places[string(t.key)] = len(t.groups)
-	t.groups = append(t.groups, Group{By: slices.Clone(by)})
-	return len(t.groups) - 1, t.charge(size + 2*len(t.key))
+	g := &Group{By: slices.Clone(by)}
+	t.byKey[string(t.key)] = g
+	t.groups = append(t.groups, g)
+	return g, t.charge(size + 2*len(t.key))
 }
