@@ -8,8 +8,10 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/prometheus/common/model"
 
 	"pail/internal/access"
 	"pail/internal/base/round"
@@ -22,7 +24,9 @@ type accessCommand struct {
 	List   accessListCommand   `cmd:"" default:"withargs" help:"Show the credentials and limits."`
 	Add    accessAddCommand    `cmd:"" help:"Add a credential, print its secret, and turn authentication on."`
 	Remove accessRemoveCommand `cmd:"" help:"Revoke a credential. Authentication stays on, even after the last."`
-	Off    accessOffCommand    `cmd:"" help:"Revoke every credential and turn authentication off."`
+	Issuer issuerCommand       `cmd:"" help:"Set or remove the OpenID Connect issuer with which people sign in."`
+	Group  groupCommand        `cmd:"" help:"Give rights to one of the issuer's groups, or take them away."`
+	Off    accessOffCommand    `cmd:"" help:"Revoke every credential, group and issuer, and turn authentication off."`
 	Limit  accessLimitCommand  `cmd:"" help:"Set a tenant's limits. Those not given stay as they are, and 0 removes one."`
 }
 
@@ -43,12 +47,24 @@ func changed(change func(*access.Policy) error) finder {
 	}
 }
 
-type accessAddCommand struct {
-	inspectFlags
-	Name   string        `arg:"" help:"The credential's name, which is also its user name in basic authentication."`
+// grantFlags say what a credential or a group may do.
+type grantFlags struct {
 	Tenant []string      `default:"default" help:"The tenant that it acts as, or several with commas between (${default})."`
 	Rights access.Rights `required:"" help:"read, write, rules, manage, monitor or admin. Join several with commas."`
 	Match  []string      `sep:"none" placeholder:"SELECTOR" help:"Read only the rows that match, such as '{team=\"web\"}'. Repeat it to allow those of several selectors."`
+}
+
+func (f *grantFlags) credential(name string) access.Credential {
+	c := access.NewCredential(name, strings.Join(f.Tenant, access.Separator), f.Rights)
+	c.Match = f.Match
+	return c
+}
+
+type accessAddCommand struct {
+	inspectFlags
+	Name string `arg:"" help:"The credential's name, which is also its user name in basic authentication."`
+	grantFlags
+	Expires *string `placeholder:"DURATION" help:"For how long it holds, such as 12h or 90d. Without this, it holds until it is removed."`
 	// Stdin lets a secret that was made elsewhere be used. It is off because a secret is hashed only once, which is safe for
 	// Pail's 130 random bits and not for a password. Turn it on if your own tool makes random secrets. The gain was not measured.
 	// See journal/access.md.
@@ -69,20 +85,32 @@ func (n newCredential) WriteText(out io.Writer) (err error) {
 	return err
 }
 
-func (c *accessAddCommand) Run(ctx context.Context) error {
-	tenants := strings.Join(c.Tenant, access.Separator)
-	added := newCredential{access.NewCredential(c.Name, tenants, c.Rights), access.NewSecret()}
-	added.Match = c.Match
+func readSecret() (string, error) {
+	given, err := io.ReadAll(io.LimitReader(os.Stdin, 4<<10))
+	if err != nil {
+		return "", fmt.Errorf("read the secret: %w", err)
+	}
+	return strings.TrimSpace(string(given)), nil
+}
+
+func (c *accessAddCommand) Run(ctx context.Context) (err error) {
+	added := newCredential{c.credential(c.Name), access.NewSecret()}
+	if c.Expires != nil {
+		lasts, err := model.ParseDuration(*c.Expires)
+		if err != nil || lasts <= 0 {
+			return fmt.Errorf("--expires is %q: give a duration above zero, such as 12h or 90d", *c.Expires)
+		}
+		added.Expires = time.Now().Add(time.Duration(lasts)).Round(time.Second).UTC()
+	}
 	secret := added.Secret
 	if c.Stdin {
-		given, err := io.ReadAll(io.LimitReader(os.Stdin, 4<<10))
-		if err != nil {
-			return fmt.Errorf("read the secret: %w", err)
+		added.Secret = ""
+		if secret, err = readSecret(); err != nil {
+			return err
 		}
-		secret, added.Secret = strings.TrimSpace(string(given)), ""
 	}
-	err := c.changeCredentials(ctx, needNothing, func(ctx context.Context, client *bucket.Client) (printable, error) {
-		_, err := access.Change(ctx, client, func(p *access.Policy) error { return p.Add(c.Name, tenants, c.Rights, secret, c.Match...) })
+	err = c.changeCredentials(ctx, needNothing, func(ctx context.Context, client *bucket.Client) (printable, error) {
+		_, err := access.Change(ctx, client, func(p *access.Policy) error { return p.AddCredential(added.Credential, secret) })
 		return added, err
 	})
 	if err != nil || !c.Stdin {
@@ -144,7 +172,8 @@ type accessOffCommand struct{ inspectFlags }
 
 func (c *accessOffCommand) Run(ctx context.Context) error {
 	return c.changeCredentials(ctx, needPolicy, changed(func(p *access.Policy) error {
-		p.Authentication, p.Credentials = false, nil
+		p.RevokeAll()
+		p.Authentication = false
 		return nil
 	}))
 }

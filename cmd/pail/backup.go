@@ -43,7 +43,7 @@ type restoreCommand struct {
 	At   time.Time `placeholder:"TIME" help:"Take the last backup from before this time, such as 2026-01-02T15:04:05Z, instead of the newest."`
 	// These have no variables, so that no environment can accept a loss or let revoked credentials in.
 	Salvage         bool `env:"-" help:"Take a sync tool's copy, a bucket that was rolled back, or a damaged store or backup. Keep what can be read, and name what is missing."`
-	KeepCredentials bool `env:"-" help:"Keep the credentials of the newest backup, though some may have been revoked since."`
+	KeepCredentials bool `env:"-" help:"Keep the credentials, issuer and groups of the newest backup, though some may have been revoked since."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {

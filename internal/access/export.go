@@ -19,7 +19,7 @@ func Export(ctx context.Context, client *bucket.Client) ([]byte, error) {
 }
 
 // Import gives a new store an exported policy, unless it has one, and returns the policy that it then has.
-// Without keepCredentials it lets nobody in if authentication is on, since any credential may have been revoked since the export.
+// Without keepCredentials it lets nobody in if authentication is on, since any credential, group or issuer may have been revoked since the export.
 func Import(ctx context.Context, client *bucket.Client, exported []byte, keepCredentials bool) (Policy, error) {
 	if len(exported) == 0 {
 		return Policy{}, nil
@@ -29,7 +29,7 @@ func Import(ctx context.Context, client *bucket.Client, exported []byte, keepCre
 		return p, err
 	}
 	if !keepCredentials {
-		p.Credentials = nil
+		p.RevokeAll()
 	}
 	held, err := client.Create(ctx, 1, Key, p.encode())
 	if err != nil {

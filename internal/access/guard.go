@@ -48,6 +48,12 @@ type Caller struct {
 	Credential
 	// Header holds just Tenants, in the shape of a header's value. It must not be changed.
 	Header []string
+	// Subject is the issuer's id for a person, and empty for a stored credential.
+	Subject string
+
+	// Only a person has these.
+	byNeed        map[Rights]*Caller
+	matchByTenant map[string][]string
 }
 
 // Guard checks requests against a node's copy of the policy.
@@ -57,12 +63,15 @@ type Guard struct {
 	// Then it too stops once its copy is old, since authentication may have been turned on meanwhile.
 	Insecure bool
 
+	life    context.Context
 	client  *bucket.Client
 	exposed bool
 	log     *slog.Logger
 	view    atomic.Pointer[view]
 	nudge   chan struct{}
 	opened  time.Time
+	// adopted is told of each new view.
+	adopted round.Broadcast
 	// confirmed is when the last successful read of the policy began.
 	confirmed atomic.Pointer[time.Time]
 	// failed is when a read last failed or passed readTime, or nil if one has succeeded since.
@@ -83,14 +92,15 @@ type view struct {
 	// callers is keyed by the start of the hash. The time that a lookup takes can
 	// tell only of hashes, which nobody can steer without the salt.
 	callers map[[16]byte]*Caller
+	people  *people // nil without an issuer
 	// refusal, if set, is the answer to every request.
 	refusal error
 }
 
 // Open reads the policy. A node that is exposed to the network serves nothing
-// while authentication is off.
+// while authentication is off. Requests to the issuer end with ctx.
 func Open(ctx context.Context, client *bucket.Client, exposed bool, log *slog.Logger) (*Guard, error) {
-	g := &Guard{client: client, exposed: exposed, log: log, nudge: make(chan struct{}, 1), opened: time.Now()}
+	g := &Guard{life: ctx, client: client, exposed: exposed, log: log, nudge: make(chan struct{}, 1), opened: time.Now()}
 	g.view.Store(&view{})
 	if err := g.Refresh(ctx); err != nil {
 		return nil, err
@@ -170,13 +180,13 @@ func (g *Guard) read(ctx context.Context) error {
 // mayBeRestored reports whether the stored revocations can change though the policy does not. If it is an old copy, the restore may not have ended.
 // And a node that started just after a restore learns of them only once another has stored them again, which takes that one a Lease.
 func (g *Guard) mayBeRestored(p Policy) bool {
-	return !maps.Equal(p.revoked, p.listed) || len(p.Credentials) > 0 && g.confirmed.Load().Sub(g.opened) <= Lease
+	return !maps.Equal(p.revoked, p.listed) || p.LetsIn() && g.confirmed.Load().Sub(g.opened) <= Lease
 }
 
 // keepRevoked holds a policy against the stored revocations and the last one's. If a restore has taken those back too, it stores them again.
 func (g *Guard) keepRevoked(ctx context.Context, p *Policy, last Policy) error {
 	p.revoked = p.revoked.join(last.revoked)
-	if len(p.Credentials) == 0 && maps.Equal(p.revoked, p.listed) {
+	if !p.LetsIn() && maps.Equal(p.revoked, p.listed) {
 		return nil
 	}
 	lacks, err := p.dropRevoked(ctx, g.client)
@@ -209,9 +219,9 @@ func (g *Guard) shutIfOutdated(ctx context.Context, known Policy) error {
 }
 
 func (g *Guard) adopt(p Policy, etag string) {
-	v := &view{Policy: p, etag: etag, callers: map[[16]byte]*Caller{}}
+	v := &view{Policy: p, etag: etag, callers: map[[16]byte]*Caller{}, people: peopleOf(g.life, p, g.view.Load().people)}
 	for _, c := range p.Credentials {
-		v.callers[[16]byte(c.Hash)] = &Caller{c, []string{c.Tenants()}}
+		v.callers[[16]byte(c.Hash)] = &Caller{Credential: c, Header: []string{c.Tenants()}}
 	}
 	if g.exposed && !p.Authentication {
 		v.refusal = ErrExposed
@@ -219,6 +229,7 @@ func (g *Guard) adopt(p Policy, etag string) {
 	if old := g.view.Swap(v); etag != old.etag {
 		g.log.Info("read the access policy", "version", p.Version, "authentication", p.Authentication, "credentials", len(p.Credentials))
 	}
+	g.adopted.Notify()
 }
 
 // Run keeps the copy fresh until ctx ends.
@@ -312,7 +323,7 @@ func (g *Guard) Limits(tenant string) Limits {
 func (g *Guard) LimitedSince(tenant string) uint64 { return g.view.Load().since(tenant) }
 
 // Identify returns who sent an Authorization header. It returns neither a caller
-// nor an error only if authentication is off.
+// nor an error only if authentication is off. It never waits for the issuer.
 func (g *Guard) Identify(authorization string) (*Caller, error) {
 	if g == nil {
 		return nil, nil
@@ -327,7 +338,8 @@ func (g *Guard) Identify(authorization string) (*Caller, error) {
 	} else if authorization == "" {
 		return nil, errMissing
 	}
-	if caller := v.identify(authorization); caller != nil {
+	caller, err := v.identify(authorization)
+	if err == nil {
 		return caller, nil
 	}
 	select {
@@ -337,10 +349,26 @@ func (g *Guard) Identify(authorization string) (*Caller, error) {
 	if !leased {
 		return nil, errBehind // the secret may be new, and a sender drops its data on 401
 	}
-	return nil, errUnknown
+	return nil, err
 }
 
-func (v *view) identify(authorization string) *Caller {
+func (v *view) identify(authorization string) (caller *Caller, err error) {
+	if caller = v.credential(authorization); caller == nil {
+		token, found := tokenIn(authorization)
+		if !found || v.people == nil {
+			return nil, errUnknown
+		}
+		if caller, err = v.people.identify(token); err != nil {
+			return nil, err
+		}
+	}
+	if !caller.Expires.IsZero() && !time.Now().Before(caller.Expires) {
+		return nil, refusal.Unauthenticated.Errorf("the credential of %.200s expired at %s", caller.Name, caller.Expires.UTC().Format(time.RFC3339))
+	}
+	return caller, nil
+}
+
+func (v *view) credential(authorization string) *Caller {
 	const longest = (maxName + 1 + maxSecret + 2) / 3 * 4
 	var sent, decoded [longest]byte
 	scheme, value, _ := strings.Cut(authorization, " ")

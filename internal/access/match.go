@@ -3,6 +3,7 @@ package access
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"pail/internal/sched/regex"
@@ -35,7 +36,25 @@ func CheckMatch(match []string, rights Rights) error {
 }
 
 // IsNarrowed reports whether MatchIn has selectors for any tenant.
-func (c *Caller) IsNarrowed() bool { return len(c.Match) > 0 }
+func (c *Caller) IsNarrowed() bool { return len(c.Match) > 0 || len(c.matchByTenant) > 0 }
 
 // MatchIn returns the selectors of which a tenant's row must match one for c to read it. With none, c may read all.
-func (c *Caller) MatchIn(string) []string { return c.Match }
+func (c *Caller) MatchIn(tenant string) []string {
+	if c.matchByTenant != nil {
+		return c.matchByTenant[tenant]
+	}
+	return c.Match
+}
+
+// matchesOf returns the union of some groups' selectors for each tenant. It leaves out a tenant that any of them has whole.
+func matchesOf(groups []Credential) map[string][]string {
+	byTenant, whole := map[string][]string{}, map[string]bool{}
+	for _, g := range groups {
+		for _, tenant := range SplitTenants(g.Tenants()) {
+			byTenant[tenant] = append(byTenant[tenant], g.Match...)
+			whole[tenant] = whole[tenant] || len(g.Match) == 0
+		}
+	}
+	maps.DeleteFunc(byTenant, func(tenant string, _ []string) bool { return whole[tenant] })
+	return byTenant
+}

@@ -13,7 +13,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
+	"pail/internal/access/issuer"
 	"pail/internal/base/wire"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
@@ -59,6 +61,9 @@ type Policy struct {
 	Salt           []byte            `json:"salt,omitempty"`
 	Credentials    []Credential      `json:"credentials"`
 	Limits         map[string]Limits `json:"limits"`
+	// Issuer, unless it is nil, vouches for people. Each has the tenants and rights of the Groups that their token names.
+	Issuer *issuer.Settings `json:"issuer,omitempty"`
+	Groups []Credential     `json:"groups,omitempty"`
 
 	// revoked is all that is known to be revoked, and listed is what the stored policy itself knew of.
 	revoked, listed revocations
@@ -75,10 +80,13 @@ type Credential struct {
 	// Match has selectors. If there are any, the credential reads only the rows that match one.
 	Match []string `json:"match,omitempty"`
 	Hash  []byte   `json:"hash,omitempty"`
+	// Expires is zero for one that holds until it is removed.
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 func (c Credential) equal(other Credential) bool {
-	return bytes.Equal(c.Hash, other.Hash) && c.Name == other.Name && c.Tenants() == other.Tenants() && c.Rights == other.Rights && slices.Equal(c.Match, other.Match)
+	return bytes.Equal(c.Hash, other.Hash) && c.Name == other.Name && c.Tenants() == other.Tenants() && c.Rights == other.Rights &&
+		slices.Equal(c.Match, other.Match) && c.Expires.Equal(other.Expires)
 }
 
 // Limits bound one tenant. Zero is no limit.
@@ -115,23 +123,28 @@ func NewCredential(name, tenants string, rights Rights) Credential {
 
 // Add adds a credential for the tenants in a list, and turns authentication on. Repeating it changes nothing.
 func (p *Policy) Add(name, tenants string, rights Rights, secret string, match ...string) error {
-	if err := CheckMatch(match, rights); err != nil {
+	added := NewCredential(name, tenants, rights)
+	added.Match = match
+	return p.AddCredential(added, secret)
+}
+
+// AddCredential is Add for one that may expire.
+func (p *Policy) AddCredential(added Credential, secret string) error {
+	if err := CheckMatch(added.Match, added.Rights); err != nil {
 		return err
 	}
 	if len(secret) < minSecret || len(secret) > maxSecret || strings.ContainsFunc(secret, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return fmt.Errorf("a secret must be %d to %d visible ASCII characters, and should be random", minSecret, maxSecret)
 	}
 	sum := hash(p.Salt, []byte(secret))
-	added := NewCredential(name, tenants, rights)
 	added.Hash = sum[:]
-	added.Match = match
 	p.Authentication = true
 	for _, c := range p.Credentials {
 		switch {
 		case c.equal(added):
 			return nil
-		case c.Name == name:
-			return fmt.Errorf("there is a credential called %s already: remove it, or choose another name", name)
+		case c.Name == added.Name:
+			return fmt.Errorf("there is a credential called %s already: remove it, or choose another name", c.Name)
 		case bytes.Equal(c.Hash, added.Hash):
 			return fmt.Errorf("the credential %s has that secret already", c.Name)
 		}
@@ -172,18 +185,26 @@ func (p *Policy) since(tenant string) uint64 {
 	return cmp.Or(p.limitedSince[tenant], p.Version)
 }
 
+// checkGrant checks what a credential and a group both have.
+func (c Credential) checkGrant() (err error) {
+	if c.Rights == 0 {
+		return fmt.Errorf("%q has no rights", c.Name)
+	}
+	for _, tenant := range append([]string{c.Tenant}, c.OtherTenants...) {
+		err = errors.Join(err, CheckName("a tenant", tenant))
+	}
+	return err
+}
+
 func (p *Policy) check() (err error) {
 	if len(p.Salt) != saltBytes {
 		return errors.New("it has no salt")
 	}
 	for _, c := range p.Credentials {
-		if len(c.Hash) != sha256.Size || c.Rights == 0 {
-			return fmt.Errorf("the credential %q has no hash or no rights", c.Name)
+		if len(c.Hash) != sha256.Size {
+			return fmt.Errorf("the credential %q has no hash", c.Name)
 		}
-		err = errors.Join(err, CheckName("a credential's name", c.Name), CheckName("a tenant", c.Tenant))
-		for _, tenant := range c.OtherTenants {
-			err = errors.Join(err, CheckName("a tenant", tenant))
-		}
+		err = errors.Join(err, CheckName("a credential's name", c.Name), c.checkGrant())
 	}
 	for tenant, l := range p.Limits {
 		if min(l.RowsPerSecond, l.Series, l.QueryBytes) < 0 {
@@ -191,7 +212,7 @@ func (p *Policy) check() (err error) {
 		}
 		err = errors.Join(err, CheckName("a tenant", tenant))
 	}
-	return err
+	return errors.Join(err, p.checkGroups())
 }
 
 // storedPolicy is a Policy as the bucket holds it.
@@ -265,7 +286,7 @@ func readMarked(ctx context.Context, client *bucket.Client) (p Policy, etag stri
 	}
 	p.Version = m.version
 	p.Authentication = true
-	p.Credentials = []Credential{}
+	p.RevokeAll()
 	return p, etag, true, nil
 }
 
@@ -275,7 +296,7 @@ func Load(ctx context.Context, client *bucket.Client) (Policy, error) {
 	if lost && err == nil {
 		err = commit.Damage(Key, errLost)
 	}
-	if len(p.Credentials) > 0 && err == nil {
+	if p.LetsIn() && err == nil {
 		_, err = p.dropRevoked(ctx, client)
 	}
 	return p, err
@@ -307,11 +328,11 @@ func Change(ctx context.Context, client *bucket.Client, change func(*Policy) err
 			p.Salt = make([]byte, saltBytes)
 			_, _ = rand.Read(p.Salt) // it never fails
 		}
-		before := slices.Clone(p.Credentials)
+		before, groupsBefore := slices.Clone(p.Credentials), p.groupFingerprints()
 		if err := errors.Join(change(&p), p.check()); err != nil {
 			return p, err
 		}
-		p.noteRevoked(before)
+		p.noteRevoked(before, groupsBefore)
 		_, err = client.Put(ctx, Key, p.encode(), bucket.Condition{IfAbsent: etag == "", IfMatch: etag})
 		if errors.Is(err, bucket.ErrConflict) {
 			continue

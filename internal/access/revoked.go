@@ -18,6 +18,7 @@ const revokedKey = "revoked"
 var revokedFormat = wire.Format{Magic: "PailRevoked", Version: 1}
 
 // revocations gives the version of the policy that last removed each credential, by the start of its hash.
+// It also has the groups and issuers, by their fingerprints.
 // They only grow. A policy that lists a revocation and has that credential has added it again.
 type revocations map[uint64]uint64
 
@@ -60,25 +61,35 @@ func decodeRevocations(r *wire.Reader) revocations {
 	return revoked
 }
 
-// noteRevoked lists those of the last version's credentials that this one lacks, or has with other rights or tenants.
-func (p *Policy) noteRevoked(before []Credential) {
+// noteRevoked lists those of the last version's credentials that this one lacks, or has on other terms.
+// It does the same for that version's groupFingerprints.
+func (p *Policy) noteRevoked(before []Credential, groupsBefore []uint64) {
 	gone := revocations{}
 	for _, c := range before {
 		if !slices.ContainsFunc(p.Credentials, c.equal) {
 			gone[c.fingerprint()] = p.Version
 		}
 	}
+	groups := p.groupFingerprints()
+	for _, fingerprint := range groupsBefore {
+		if !slices.Contains(groups, fingerprint) {
+			gone[fingerprint] = p.Version
+		}
+	}
 	p.revoked = gone.join(p.revoked)
 }
 
-// dropRevoked takes out the credentials of whose last revocation the stored policy did not know, since it stems from an old copy.
+// dropRevoked takes out the credentials, groups and issuer of whose last revocation the stored policy did not know, since it stems from an old copy.
 // It reports whether the object at revokedKey lacks any revocation.
 func (p *Policy) dropRevoked(ctx context.Context, client *bucket.Client) (lacks bool, err error) {
 	stored, _, err := readRevoked(ctx, client)
 	p.revoked = stored.join(p.revoked)
-	p.Credentials = slices.DeleteFunc(slices.Clone(p.Credentials), func(c Credential) bool {
-		return p.revoked[c.fingerprint()] > p.listed[c.fingerprint()]
-	})
+	revoked := func(fingerprint uint64) bool { return p.revoked[fingerprint] > p.listed[fingerprint] }
+	p.Credentials = slices.DeleteFunc(slices.Clone(p.Credentials), func(c Credential) bool { return revoked(c.fingerprint()) })
+	p.Groups = slices.DeleteFunc(slices.Clone(p.Groups), func(g Credential) bool { return revoked(fingerprintOf(g)) })
+	if p.Issuer != nil && revoked(issuerFingerprint(p.Issuer)) {
+		p.Issuer = nil
+	}
 	return !maps.Equal(stored, p.revoked), err
 }
 

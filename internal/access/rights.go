@@ -1,6 +1,6 @@
 // Package access decides who may do what, and how much of it.
 //
-// Credentials and tenants' limits are one object in the bucket, the policy.
+// Credentials, the issuer with its groups, and tenants' limits are one object in the bucket, the policy.
 // Every node keeps a copy and checks requests against it without locks. A node
 // that cannot know the policy refuses requests; it never falls back to none.
 package access

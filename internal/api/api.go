@@ -85,6 +85,7 @@ type Server struct {
 func NewServer(b Backend, scheduler *sched.Scheduler) *Server {
 	s := &Server{Backend: b, sched: scheduler, durations: newDurations()}
 	s.Handle("GET /api/v1/whoami", Public, s.whoami)
+	s.Handle("POST /api/v1/signin", Public, s.signIn)
 	return s
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"pail/internal/access"
 	"pail/internal/base/refusal"
@@ -98,18 +99,19 @@ func (s *Server) register(route Route, serve func(w *recorder, r *http.Request, 
 // r names. If r names none, and authentication is on, it then names the credential's.
 // Every route does this first. The caller is nil if the request needs no credential.
 func (s *Server) authorize(r *http.Request, need Need) (*access.Caller, error) {
-	caller, err := s.Guard.Identify(r.Header.Get("Authorization"))
-	switch {
-	case caller == nil && err == nil && need == Public:
+	if need == Public {
+		if _, err := s.Guard.Identify(""); err != nil {
+			r.Header[tenantKey] = noTenant
+		}
 		return nil, nil
-	case caller == nil && err == nil:
-		return nil, s.checkBrowser(r, need)
-	case need == Public:
-		r.Header[tenantKey] = noTenant
-		return nil, nil
-	case err != nil:
+	}
+	caller, err := s.Guard.Await(r.Context(), r.Header.Get("Authorization"))
+	if err != nil {
 		return nil, err
-	case !caller.Rights.Allow(need):
+	} else if caller == nil {
+		return nil, s.checkBrowser(r, need)
+	}
+	if caller = caller.For(need); !caller.Rights.Allow(need) {
 		return nil, refusal.Forbidden.Errorf("this needs a credential for %s, and %s is for %s", need, caller.Name, caller.Rights)
 	}
 	return caller, confine(r.Header, caller)
@@ -136,15 +138,35 @@ type identity struct {
 	Name   string   `json:"name,omitempty"`
 	Tenant string   `json:"tenant,omitempty"`
 	Rights []string `json:"rights"`
+	// Match has the selectors of each tenant whose rows it cannot all read.
+	Match map[string][]string `json:"match,omitempty"`
+	// Expires is when the credential or token does.
+	Expires time.Time `json:"expires,omitzero"`
+	// Issuer is the one at which people sign in, and Refused says why the request's credential does not count.
+	Issuer  string `json:"issuer,omitempty"`
+	Refused string `json:"refused,omitempty"`
 }
 
-// whoami never answers 401, so that a page can ask it before its user has signed in.
+// whoami never answers 401 or 403, so that a page can ask it before its user has signed in.
 func (s *Server) whoami(w http.ResponseWriter, r *http.Request) {
 	who := identity{Authentication: true, Rights: []string{}}
-	caller, err := s.Guard.Identify(r.Header.Get("Authorization"))
+	if issuer, _, err := s.Guard.Issuer(); err == nil {
+		who.Issuer = issuer.URL()
+	}
+	authorization := r.Header.Get("Authorization")
+	caller, err := s.Guard.Await(r.Context(), authorization)
 	switch {
 	case caller != nil:
-		who.Name, who.Tenant, who.Rights = caller.Name, caller.Tenants(), caller.Rights.Names()
+		who.Name, who.Tenant, who.Rights, who.Expires = caller.Name, caller.Tenants(), caller.Rights.Names(), caller.Expires
+		who.Match = map[string][]string{}
+		reader := caller.For(Read)
+		for _, tenant := range access.SplitTenants(reader.Tenants()) {
+			if match := reader.MatchIn(tenant); len(match) > 0 {
+				who.Match[tenant] = match
+			}
+		}
+	case err != nil && authorization != "":
+		who.Refused = err.Error()
 	case err == nil:
 		who.Authentication, who.Rights = false, Admin.Names()
 		var all []string
@@ -152,7 +174,7 @@ func (s *Server) whoami(w http.ResponseWriter, r *http.Request) {
 			who.Tenant = strings.Join(all, access.Separator)
 		}
 	}
-	if err != nil && refusal.Of(err) != refusal.Unauthenticated {
+	if err != nil && refusal.Of(err) != refusal.Unauthenticated && refusal.Of(err) != refusal.Forbidden {
 		Fail(w, err)
 		return
 	}

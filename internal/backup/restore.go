@@ -201,8 +201,8 @@ func (r *restorer) finish(ctx context.Context, image *catalog.Image, exportedPol
 	}
 	if !policy.Authentication {
 		r.note("The store asks for no credentials. If the old one has done so since this copy, add one with pail access add before you start a node.")
-	} else if len(policy.Credentials) == 0 {
-		r.note("The store asks for credentials and has none. Add them with pail access add.")
+	} else if !policy.LetsIn() {
+		r.note("The store asks for credentials and has none. Add them with pail access add, and set any issuer and groups again.")
 	}
 	if standing := len(image.Deletions.Standing); standing > 0 {
 		r.note("Deletions that still stand: %d.", standing)

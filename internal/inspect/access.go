@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -13,7 +14,7 @@ import (
 	"pail/internal/base/report"
 )
 
-// Access is a store's policy without its hashes.
+// Access is a store's policy without its hashes and secrets.
 type Access access.Policy
 
 // AccessOf returns what may be shown of p.
@@ -22,6 +23,10 @@ func AccessOf(p access.Policy) Access {
 	for i := range p.Credentials {
 		p.Credentials[i].Hash = nil
 	}
+	if p.Issuer != nil {
+		p.Issuer = new(*p.Issuer)
+		p.Issuer.ClientSecret = ""
+	}
 	return Access(p)
 }
 
@@ -29,12 +34,22 @@ func AccessOf(p access.Policy) Access {
 func (a Access) WriteText(out io.Writer) error {
 	p := report.NewPrinter(out)
 	if a.Authentication {
-		p.Line("Authentication is on.\n\nCREDENTIAL\tTENANT\tRIGHTS\tREADS ONLY")
+		p.Line("Authentication is on.\n\nCREDENTIAL\tTENANT\tRIGHTS\tREADS ONLY\tEXPIRES")
 	} else {
 		p.Line("Authentication is off.")
 	}
 	for _, c := range a.Credentials {
-		p.Line("%s\t%s\t%s\t%s", c.Name, c.Tenants(), c.Rights, cmp.Or(strings.Join(c.Match, " or "), "-"))
+		p.Line("%s\t%s", grant(c), expiry(c.Expires))
+	}
+	if i := a.Issuer; i != nil {
+		audiences := strings.Join(append([]string{i.ClientID}, i.Audiences...), " or ")
+		p.Line("\nTokens of %s count if they are for %s. Their claim %s names the groups.", i.URL, audiences, i.GroupsClaim)
+	}
+	if a.Issuer != nil || len(a.Groups) > 0 {
+		p.Line("\nGROUP\tTENANT\tRIGHTS\tREADS ONLY")
+	}
+	for _, g := range a.Groups {
+		p.Line("%s", grant(g))
 	}
 	p.Line("\nTENANT\tROWS A SECOND\tSERIES\tQUERY SIZE")
 	for _, tenant := range slices.Sorted(maps.Keys(a.Limits)) {
@@ -48,6 +63,20 @@ func (a Access) WriteText(out io.Writer) error {
 		p.Line("(any other)\t-\t-\t-")
 	}
 	return p.Flush()
+}
+
+func grant(c access.Credential) string {
+	return strings.Join([]string{c.Name, c.Tenants(), c.Rights.String(), cmp.Or(strings.Join(c.Match, " or "), "-")}, "\t")
+}
+
+func expiry(at time.Time) string {
+	switch {
+	case at.IsZero():
+		return "-"
+	case at.After(time.Now()):
+		return at.Format(time.RFC3339)
+	}
+	return at.Format(time.RFC3339) + " (expired)"
 }
 
 func limit(n int64, format func(int64) string) string {

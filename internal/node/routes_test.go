@@ -88,7 +88,7 @@ func ask(s *api.Server, pattern, secret string, tenants ...string) *httptest.Res
 func TestEveryRouteChecksWhatItNeeds(t *testing.T) {
 	s := guardedRoutes(t)
 	// A route that is open to all, or lets a reader do more than read, must be named here.
-	public := regexp.MustCompile(`^GET (/ready|/api/v1/whoami|/\{\$\}|/assets/\{name\})$`)
+	public := regexp.MustCompile(`^GET (/ready|/api/v1/whoami|/\{\$\}|/assets/\{name\})$|^POST /api/v1/signin$`)
 	needs := map[string]api.Need{
 		"/debug/": api.Admin, "^GET .*(/metrics|/cluster)$": api.Monitor, "/usage$|/queries|/delet|/admin/": api.Manage,
 		"/Export$|^POST /v1/|/otlp/|/write$|/push$": api.Write,

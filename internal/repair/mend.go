@@ -92,7 +92,7 @@ func (m *mender) findTenants(ctx context.Context) {
 	names := maps.Clone(m.checker.tenants)
 	names["default"] = true
 	policy, _ := access.Load(ctx, m.client) // without it there are fewer names
-	for _, c := range policy.Credentials {
+	for _, c := range slices.Concat(policy.Credentials, policy.Groups) {
 		for _, tenant := range access.SplitTenants(c.Tenants()) {
 			names[tenant] = true
 		}
