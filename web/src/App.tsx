@@ -3,10 +3,11 @@ import { Alerts } from './alerts/Alerts';
 import { Cluster } from './cluster/Cluster';
 import { Find, FindBox } from './find/Find';
 import icon from './icon.svg';
-import { get, overdue, rejections, secret, staleness } from './lib/api';
+import { get, overdue, rejections, staleness } from './lib/api';
 import { useKeys } from './lib/keys';
 import { useLoad } from './lib/load';
 import { endVisit, go, href, refresh, route, visit } from './lib/route';
+import { secret, setSecret } from './lib/session';
 import { kept, theme, useStore, zone } from './lib/store';
 import { clock } from './lib/time';
 import { Logs } from './logs/Logs';
@@ -27,16 +28,21 @@ interface Identity {
   name?: string;
   tenant?: string;
   rights: string[];
+  /** The selectors of each tenant whose rows it cannot all read. */
+  match?: Record<string, string[]>;
+  issuer?: string;
+  refused?: string;
 }
 
+/** A view that is `whole` cannot be narrowed to a selector. */
 const views = [
   { path: 'services', name: 'Services', key: 's', View: Services },
   { path: 'map', name: 'Map', key: 'm', View: CallMap },
   { path: 'metrics', name: 'Metrics', key: '1', View: Metrics },
   { path: 'logs', name: 'Logs', key: '2', View: Logs },
   { path: 'traces', name: 'Traces', key: '3', View: Search },
-  { path: 'alerts', name: 'Alerts', key: '4', View: Alerts },
-  { path: 'cluster', name: 'Cluster', key: '5', View: Cluster },
+  { path: 'alerts', name: 'Alerts', key: '4', View: Alerts, whole: true },
+  { path: 'cluster', name: 'Cluster', key: '5', View: Cluster, whole: true },
 ];
 
 const toggleTheme = () => theme.set(document.documentElement.dataset.theme === 'dark' ? 'light' : 'dark');
@@ -62,7 +68,7 @@ function forget() {
 }
 
 function signOut() {
-  secret.set('');
+  setSecret('');
   forget();
 }
 
@@ -97,7 +103,9 @@ function Visit() {
     ...Object.fromEntries(views.map((v) => [v.key, () => go(address(v.path))])),
   });
 
-  if (locked(me)) return <SignIn refused={!!credential && !asked.busy} />;
+  if (locked(me)) return <SignIn issuer={me?.issuer} refused={asked.busy ? undefined : me?.refused} />;
+  const tenants = (params.tenant || me?.tenant || '').split('|');
+  const selectors = Object.entries(me?.match ?? {}).filter(([tenant]) => tenants.includes(tenant));
   return (
     <>
       <header class="top">
@@ -105,7 +113,7 @@ function Visit() {
           <img src={icon} alt="" /> Pail
         </a>
         <nav>
-          {views.map((v) => (
+          {views.filter((v) => !v.whole || selectors.length < tenants.length).map((v) => (
             <a href={address(v.path)} aria-current={v === here ? 'page' : undefined}>
               {v.name}
             </a>
@@ -130,6 +138,11 @@ function Visit() {
             The node has not answered a request of {clock(waitingSince)}. What is shown may be older than that.
           </p>
         )}
+        {selectors.map(([tenant, match]) => (
+          <p class="dim">
+            You see only the rows that match {match.join(' or ')} in {tenant}.
+          </p>
+        ))}
         {stale && <p class="note">{stale}</p>}
         {me ? <Content key={`${path} ${params.tenant}`} path={path} /> : <Await of={asked}>{() => null}</Await>}
       </main>

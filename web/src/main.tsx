@@ -1,5 +1,6 @@
 import { render } from 'preact';
 import { App } from './App';
+import { returnFromIssuer } from './lib/session';
 import { theme } from './lib/store';
 import './base.css';
 import './parts/parts.css';
@@ -17,4 +18,5 @@ const applyTheme = () => {
 theme.listen(applyTheme);
 applyTheme();
 
+returnFromIssuer();
 render(<App />, document.body);

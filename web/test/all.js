@@ -6,4 +6,5 @@ import './traces.js';
 import './services.js';
 import './find.js';
 import './cluster.js';
+import './people.js';
 import './operating.js';

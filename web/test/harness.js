@@ -1,6 +1,6 @@
 // Runs bin/pail on a temporary directory, and drives Chromium at it.
 import assert from 'node:assert/strict';
-import { execFileSync, spawn } from 'node:child_process';
+import { execFile, execFileSync, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { existsSync, mkdtempSync, rmSync } from 'node:fs';
 import { createServer, request } from 'node:http';
@@ -11,6 +11,7 @@ import { pipeline } from 'node:stream';
 import { after, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
+import { promisify } from 'node:util';
 import { chromium } from 'playwright-core';
 
 const binary = fileURLToPath(new URL('../../bin/pail', import.meta.url));
@@ -53,6 +54,8 @@ export function newStore() {
       execFileSync(binary, [...args, '--bucket', bucket], { stdio: 'pipe' })
         .toString()
         .trim(),
+    /** For a command that calls a server of this process. */
+    pailLater: (...args) => promisify(execFile)(binary, [...args, '--bucket', bucket]),
     startNode: (...args) => serve(bucket, args),
   };
 }
@@ -134,7 +137,7 @@ after(async () => {
 
 /**
  * A test with a page of its own. It fails if the page throws, breaks its own security policy, opens a dialog or asks
- * another origin for anything. The nodes that it starts end with it.
+ * another origin for anything, but for one that it sets as `page.mayVisit`. The nodes that it starts end with it.
  */
 export function pageTest(name, run) {
   test(name, async () => {
@@ -144,7 +147,7 @@ export function pageTest(name, run) {
     page.setDefaultTimeout(patience);
     page.on('pageerror', (err) => problems.push(err.stack));
     page.on('dialog', (dialog) => problems.push(dialog.message()));
-    page.on('request', (request) => request.url().startsWith(`${origin}/`) || problems.push(request.url()));
+    page.on('request', (request) => [origin, page.mayVisit].some((at) => request.url().startsWith(`${at}/`)) || problems.push(request.url()));
     page.on('console', (m) => /Content Security Policy/.test(m.text()) && problems.push(m.text()));
     const open = (view, params, at = node) => {
       origin = at.url;

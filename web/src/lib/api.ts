@@ -1,8 +1,6 @@
 import { refreshes, route } from './route';
-import { kept, Store } from './store';
-
-/** The credential lasts as long as the tab, and is never part of an address. */
-export const secret = kept('sessionStorage', 'secret');
+import { keepSignedIn, secret } from './session';
+import { Store } from './store';
 
 /** Counts the requests that were refused for their credential. */
 export const rejections = new Store(0);
@@ -48,7 +46,8 @@ function address(path: string, args: Arguments): URL {
 }
 
 /** Like fetch, with the user's credential. Without 'omit', a 401 would open the browser's own dialog. */
-export function send(url: RequestInfo | URL, init?: RequestInit): Promise<Response> {
+export async function send(url: RequestInfo | URL, init?: RequestInit): Promise<Response> {
+  await keepSignedIn();
   return fetch(url, { ...init, headers: headers(), credentials: secret.value ? 'omit' : 'same-origin' });
 }
 

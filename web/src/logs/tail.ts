@@ -1,6 +1,7 @@
 import { useEffect, useState } from 'preact/hooks';
 import { get, Refusal, socket } from '../lib/api';
 import { useParams } from '../lib/route';
+import { secret } from '../lib/session';
 import { iso } from '../lib/time';
 import { entriesOf, newestFirst, type Entry, type Stream } from './entries';
 
@@ -54,6 +55,9 @@ class Follower {
     private limit: number,
   ) {
     this.open();
+    // The node ends a tail when its token does, so it goes on from its cursor with each new one.
+    const unlisten = secret.listen(() => this.reopen());
+    this.stopped.signal.addEventListener('abort', unlisten);
   }
 
   /** The state, if it has changed since the last call. */
@@ -70,6 +74,12 @@ class Follower {
     this.stopped.abort();
     clearTimeout(this.reopening);
     this.close();
+  }
+
+  private reopen() {
+    clearTimeout(this.reopening);
+    this.close();
+    this.open();
   }
 
   private set(change: Partial<Tail>) {
