@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"pail/internal/access"
-	"pail/internal/access/issuer"
+	"pail/internal/issuer"
 )
 
 type issuerCommand struct {
@@ -25,10 +25,12 @@ type issuerSetCommand struct {
 }
 
 func (c *issuerSetCommand) Run(ctx context.Context) (err error) {
-	settings := issuer.Settings{URL: c.URL, ClientID: c.ClientID, Audiences: c.Audience, GroupsClaim: c.GroupsClaim, Scopes: c.Scope}
+	settings := access.Issuer{URL: c.URL, ClientID: c.ClientID, Audiences: c.Audience, GroupsClaim: c.GroupsClaim, Scopes: c.Scope}
 	if c.Stdin {
 		if settings.ClientSecret, err = readSecret(); err != nil {
 			return err
+		} else if settings.ClientSecret == "" {
+			return errors.New("standard input has no client secret: give one, or leave --stdin out")
 		}
 	}
 	if err := settings.Check(); err != nil {

@@ -19,8 +19,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"pail/client"
-	"pail/internal/access/issuer"
-	"pail/internal/access/issuer/issuertest"
+	"pail/internal/issuer"
+	"pail/internal/issuer/issuertest"
 )
 
 // withIssuer gives the site an issuer, whose group sre manages the tenant acme.

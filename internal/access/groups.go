@@ -10,15 +10,13 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
-
-	"pail/internal/access/issuer"
 )
 
 // maxGroupName leaves room for a directory's distinguished names.
 const maxGroupName = 500
 
 // SetIssuer has the store take an issuer's tokens in place of the last one's, and turns authentication on.
-func (p *Policy) SetIssuer(settings issuer.Settings) {
+func (p *Policy) SetIssuer(settings Issuer) {
 	p.Issuer = &settings
 	p.Authentication = true
 }
@@ -78,7 +76,7 @@ func fingerprintOf(grant any) uint64 {
 }
 
 // issuerFingerprint leaves out what only a sign-in uses.
-func issuerFingerprint(s *issuer.Settings) uint64 {
+func issuerFingerprint(s *Issuer) uint64 {
 	return fingerprintOf(append([]string{s.URL, s.ClientID, s.GroupsClaim}, s.Audiences...))
 }
 

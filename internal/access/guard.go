@@ -62,8 +62,9 @@ type Guard struct {
 	// Insecure, which is set before Run, means that the node serves the network while authentication is off.
 	// Then it too stops once its copy is old, since authentication may have been turned on meanwhile.
 	Insecure bool
+	// Tokens, which is set before the first request, finds whom a token of a policy's issuer stands for. If it is nil, none counts.
+	Tokens func(p *Policy, token string) (*Caller, error)
 
-	life    context.Context
 	client  *bucket.Client
 	exposed bool
 	log     *slog.Logger
@@ -92,15 +93,14 @@ type view struct {
 	// callers is keyed by the start of the hash. The time that a lookup takes can
 	// tell only of hashes, which nobody can steer without the salt.
 	callers map[[16]byte]*Caller
-	people  *people // nil without an issuer
 	// refusal, if set, is the answer to every request.
 	refusal error
 }
 
 // Open reads the policy. A node that is exposed to the network serves nothing
-// while authentication is off. Requests to the issuer end with ctx.
+// while authentication is off.
 func Open(ctx context.Context, client *bucket.Client, exposed bool, log *slog.Logger) (*Guard, error) {
-	g := &Guard{life: ctx, client: client, exposed: exposed, log: log, nudge: make(chan struct{}, 1), opened: time.Now()}
+	g := &Guard{client: client, exposed: exposed, log: log, nudge: make(chan struct{}, 1), opened: time.Now()}
 	g.view.Store(&view{})
 	if err := g.Refresh(ctx); err != nil {
 		return nil, err
@@ -219,7 +219,7 @@ func (g *Guard) shutIfOutdated(ctx context.Context, known Policy) error {
 }
 
 func (g *Guard) adopt(p Policy, etag string) {
-	v := &view{Policy: p, etag: etag, callers: map[[16]byte]*Caller{}, people: peopleOf(g.life, p, g.view.Load().people)}
+	v := &view{Policy: p, etag: etag, callers: map[[16]byte]*Caller{}}
 	for _, c := range p.Credentials {
 		v.callers[[16]byte(c.Hash)] = &Caller{Credential: c, Header: []string{c.Tenants()}}
 	}
@@ -311,6 +311,17 @@ func (g *Guard) missed() uint64 {
 	return r.version
 }
 
+// Issuer returns the policy's, or nil.
+func (g *Guard) Issuer() *Issuer {
+	if g == nil {
+		return nil
+	}
+	return g.view.Load().Issuer
+}
+
+// Changed returns a channel that is closed when the node next takes on a policy.
+func (g *Guard) Changed() <-chan struct{} { return g.adopted.Next() }
+
 // Limits returns those that hold for a tenant.
 func (g *Guard) Limits(tenant string) Limits {
 	if g == nil {
@@ -338,7 +349,7 @@ func (g *Guard) Identify(authorization string) (*Caller, error) {
 	} else if authorization == "" {
 		return nil, errMissing
 	}
-	caller, err := v.identify(authorization)
+	caller, err := g.identify(v, authorization)
 	if err == nil {
 		return caller, nil
 	}
@@ -352,13 +363,13 @@ func (g *Guard) Identify(authorization string) (*Caller, error) {
 	return nil, err
 }
 
-func (v *view) identify(authorization string) (caller *Caller, err error) {
+func (g *Guard) identify(v *view, authorization string) (caller *Caller, err error) {
 	if caller = v.credential(authorization); caller == nil {
 		token, found := tokenIn(authorization)
-		if !found || v.people == nil {
+		if !found || v.Issuer == nil || g.Tokens == nil {
 			return nil, errUnknown
 		}
-		if caller, err = v.people.identify(token); err != nil {
+		if caller, err = g.Tokens(&v.Policy, token); err != nil {
 			return nil, err
 		}
 	}

@@ -1,56 +1,57 @@
 package access
 
 import (
-	"context"
-	"crypto/sha256"
 	"errors"
+	"fmt"
+	"net/netip"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
-	"unsafe"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
-	"pail/internal/access/issuer"
 	"pail/internal/base/refusal"
-	"pail/internal/base/round"
 )
 
-const (
-	// KeysInterval is how often a node fetches its issuer's keys, and so how long it may honour one that has been withdrawn.
-	KeysInterval = time.Minute
-	// rememberedTokens is how many need no second check of their signature, which costs a hundred times as much as finding one.
-	rememberedTokens = 8192
-)
-
-var (
-	errNoIssuer  = refusal.Invalid.Errorf("this store has no issuer to sign in with: use a credential")
-	errSignature = refusal.Unauthenticated.Errorf("the token is not valid: none of the issuer's keys has signed it")
-)
-
-// people finds the callers that tokens stand for, under one policy.
-type people struct {
-	settings *issuer.Settings
-	groups   []Credential
-	issuer   *issuer.Issuer
-	verified *lru.Cache[[sha256.Size]byte, verifiedToken]
+// Issuer says whose tokens count, and how to read them.
+type Issuer struct {
+	URL string `json:"url"`
+	// ClientID is Pail's name at the issuer. A token must be meant for it, or for one of Audiences.
+	ClientID     string   `json:"client_id"`
+	ClientSecret string   `json:"client_secret,omitempty"`
+	Audiences    []string `json:"audiences,omitempty"`
+	GroupsClaim  string   `json:"groups_claim"`
+	// Scopes are asked for at a sign-in, besides the standard ones.
+	Scopes []string `json:"scopes,omitempty"`
 }
 
-type verifiedToken struct {
-	by     *issuer.Keys
-	caller *Caller
+// Check refuses settings that no issuer can have.
+func (s *Issuer) Check() error {
+	if s.ClientID == "" || s.GroupsClaim == "" {
+		return errors.New("an issuer needs a client id, and the name of the claim that lists a person's groups")
+	}
+	return CheckURL("the issuer", s.URL)
 }
 
-// peopleOf returns nil if p has no issuer. The keys that the last policy's has fetched stay, since the issuer may be down.
-func peopleOf(life context.Context, p Policy, last *people) *people {
-	if p.Issuer == nil {
-		return nil
+// CheckURL refuses an address at which a stranger on the network could answer.
+func CheckURL(what, text string) error {
+	u, err := url.Parse(text)
+	if err == nil && u.Host != "" && u.User == nil {
+		addr, _ := netip.ParseAddr(u.Hostname())
+		if u.Scheme == "https" || u.Scheme == "http" && (addr.IsLoopback() || u.Hostname() == "localhost") {
+			return nil
+		}
 	}
-	verified, _ := lru.New[[sha256.Size]byte, verifiedToken](rememberedTokens) // it fails only for a size below 1
-	if last != nil && last.issuer.URL() == p.Issuer.URL {
-		return &people{p.Issuer, p.Groups, last.issuer, verified}
-	}
-	return &people{p.Issuer, p.Groups, issuer.New(life, p.Issuer.URL), verified}
+	return fmt.Errorf("%s, %.200q, must be a URL that begins with https://, or with http:// on loopback", what, text)
+}
+
+// Person is whom a token stands for.
+type Person struct {
+	// Subject is the issuer's id for the person, and Name is their address or user name, if the token has one.
+	Subject, Name string
+	Groups        []string
+	Expires       time.Time
+	// Nonce ties it to a sign-in.
+	Nonce string
 }
 
 // tokenIn returns what an Authorization header has, if that is shaped like a JWT.
@@ -59,20 +60,12 @@ func tokenIn(authorization string) (token string, found bool) {
 	return strings.TrimLeft(token, " "), strings.EqualFold(scheme, "Bearer") && strings.Count(token, ".") == 2
 }
 
-func (p *people) identify(token string) (*Caller, error) {
-	keys := p.issuer.Keys()
-	sum := sha256.Sum256(unsafe.Slice(unsafe.StringData(token), len(token))) // a copy would be the request's only allocation here
-	if known, found := p.verified.Get(sum); found && known.by == keys {
-		return known.caller, nil
-	}
-	person, err := keys.Verify(p.settings, token)
-	if err != nil {
-		return nil, err
-	}
-	groups := slices.DeleteFunc(slices.Clone(p.groups), func(g Credential) bool { return !slices.Contains(person.Groups, g.Name) })
+// CallerOf returns a person whom the issuer has vouched for, with what their groups allow.
+func (p *Policy) CallerOf(person Person) (*Caller, error) {
+	groups := slices.DeleteFunc(slices.Clone(p.Groups), func(g Credential) bool { return !slices.Contains(person.Groups, g.Name) })
 	if len(groups) == 0 {
 		return nil, refusal.Forbidden.Errorf("%.200q is in no group that has rights here: the token's claim %q has %.200q",
-			person.Name, p.settings.GroupsClaim, strings.Join(person.Groups, ", "))
+			person.Name, p.Issuer.GroupsClaim, strings.Join(person.Groups, ", "))
 	}
 	caller := callerIn(person, groups)
 	caller.byNeed = map[Rights]*Caller{}
@@ -81,12 +74,11 @@ func (p *people) identify(token string) (*Caller, error) {
 			caller.byNeed[need] = callerIn(person, allowing)
 		}
 	}
-	p.verified.Add(sum, verifiedToken{keys, caller})
 	return caller, nil
 }
 
 // callerIn returns a person who has all tenants and all rights of some groups.
-func callerIn(person issuer.Person, groups []Credential) *Caller {
+func callerIn(person Person, groups []Credential) *Caller {
 	var tenants []string
 	var rights Rights
 	for _, g := range groups {
@@ -104,47 +96,4 @@ func (c *Caller) For(need Rights) *Caller {
 		return limited
 	}
 	return c
-}
-
-// Await is Identify, but first asks the issuer for its keys if a token has none of those that are known.
-func (g *Guard) Await(ctx context.Context, authorization string) (*Caller, error) {
-	caller, err := g.Identify(authorization)
-	if !errors.Is(err, issuer.ErrUnknownKey) {
-		return caller, err
-	}
-	asked, _, _ := g.Issuer()
-	if asked == nil {
-		return nil, err
-	}
-	if err := asked.Refresh(ctx); err != nil {
-		return nil, err
-	}
-	caller, err = g.Identify(authorization)
-	if now, _, _ := g.Issuer(); errors.Is(err, issuer.ErrUnknownKey) && now == asked {
-		return nil, errSignature
-	}
-	return caller, err
-}
-
-// Issuer returns the one at which people sign in.
-func (g *Guard) Issuer() (*issuer.Issuer, *issuer.Settings, error) {
-	if g != nil {
-		if p := g.view.Load().people; p != nil {
-			return p.issuer, p.settings, nil
-		}
-	}
-	return nil, nil, errNoIssuer
-}
-
-// RunKeys keeps the issuer's keys fresh until ctx ends.
-func (g *Guard) RunKeys(ctx context.Context) {
-	for ctx.Err() == nil {
-		adopted := g.adopted.Next()
-		if i, _, _ := g.Issuer(); i != nil {
-			if err := i.Refresh(ctx); err != nil && ctx.Err() == nil {
-				g.log.Warn("this node goes on with the issuer's keys that it knows", "err", err)
-			}
-		}
-		round.Wait(ctx, adopted, KeysInterval)
-	}
 }

@@ -15,7 +15,6 @@ import (
 	"strings"
 	"time"
 
-	"pail/internal/access/issuer"
 	"pail/internal/base/wire"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
@@ -62,8 +61,8 @@ type Policy struct {
 	Credentials    []Credential      `json:"credentials"`
 	Limits         map[string]Limits `json:"limits"`
 	// Issuer, unless it is nil, vouches for people. Each has the tenants and rights of the Groups that their token names.
-	Issuer *issuer.Settings `json:"issuer,omitempty"`
-	Groups []Credential     `json:"groups,omitempty"`
+	Issuer *Issuer      `json:"issuer,omitempty"`
+	Groups []Credential `json:"groups,omitempty"`
 
 	// revoked is all that is known to be revoked, and listed is what the stored policy itself knew of.
 	revoked, listed revocations

@@ -14,6 +14,7 @@ import (
 	"pail/internal/access"
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
+	"pail/internal/issuer"
 	"pail/internal/sched"
 	"pail/internal/signal"
 )
@@ -60,6 +61,8 @@ type Server struct {
 	Backend Backend
 	// Guard checks credentials. If it is nil, none are asked for.
 	Guard *access.Guard
+	// People, unless it is nil, is attached to Guard.
+	People *issuer.People
 	// Local says that, without credentials, the server is only for those on its own machine.
 	// It keeps other sites' pages from reading an open node. It is off unless node.Config.Local is set, which says when to do
 	// that. The gain was not measured. See journal/security-review.md.

@@ -105,7 +105,7 @@ func (s *Server) authorize(r *http.Request, need Need) (*access.Caller, error) {
 		}
 		return nil, nil
 	}
-	caller, err := s.Guard.Await(r.Context(), r.Header.Get("Authorization"))
+	caller, err := s.identify(r)
 	if err != nil {
 		return nil, err
 	} else if caller == nil {
@@ -115,6 +115,14 @@ func (s *Server) authorize(r *http.Request, need Need) (*access.Caller, error) {
 		return nil, refusal.Forbidden.Errorf("this needs a credential for %s, and %s is for %s", need, caller.Name, caller.Rights)
 	}
 	return caller, confine(r.Header, caller)
+}
+
+// identify may wait for the issuer's keys.
+func (s *Server) identify(r *http.Request) (*access.Caller, error) {
+	if s.People == nil {
+		return s.Guard.Identify(r.Header.Get("Authorization"))
+	}
+	return s.People.Identify(r.Context(), r.Header.Get("Authorization"))
 }
 
 // Caller returns the tenant that pays for a request, before it is routed. With authentication on, one without a valid credential has none.
@@ -150,11 +158,10 @@ type identity struct {
 // whoami never answers 401 or 403, so that a page can ask it before its user has signed in.
 func (s *Server) whoami(w http.ResponseWriter, r *http.Request) {
 	who := identity{Authentication: true, Rights: []string{}}
-	if issuer, _, err := s.Guard.Issuer(); err == nil {
-		who.Issuer = issuer.URL()
+	if issuer := s.Guard.Issuer(); issuer != nil {
+		who.Issuer = issuer.URL
 	}
-	authorization := r.Header.Get("Authorization")
-	caller, err := s.Guard.Await(r.Context(), authorization)
+	caller, err := s.identify(r)
 	switch {
 	case caller != nil:
 		who.Name, who.Tenant, who.Rights, who.Expires = caller.Name, caller.Tenants(), caller.Rights.Names(), caller.Expires
@@ -165,7 +172,7 @@ func (s *Server) whoami(w http.ResponseWriter, r *http.Request) {
 				who.Match[tenant] = match
 			}
 		}
-	case err != nil && authorization != "":
+	case err != nil && r.Header.Get("Authorization") != "":
 		who.Refused = err.Error()
 	case err == nil:
 		who.Authentication, who.Rights = false, Admin.Names()

@@ -20,7 +20,7 @@ func (s *Server) signIn(w http.ResponseWriter, r *http.Request) {
 
 func (s *Server) signInStep(r *http.Request) (any, error) {
 	const maxFormBytes = 32 << 10 // strangers send it
-	issuer, settings, err := s.Guard.Issuer()
+	issuer, settings, err := s.People.Issuer()
 	if err != nil {
 		return nil, err
 	}

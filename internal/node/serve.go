@@ -132,6 +132,7 @@ func (n *Node) API() *api.Server {
 	s.Guard = n.guard
 	s.Wrote = n.wrote
 	s.Delegator = n.cluster
+	s.People = n.people
 	s.Local = n.cfg.Local
 	s.BeyondLoopback = n.cfg.BeyondLoopback
 	otlp.Register(s, [signal.Kinds]func(signal.Source, []byte) (signal.Write, error){

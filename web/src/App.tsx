@@ -113,11 +113,13 @@ function Visit() {
           <img src={icon} alt="" /> Pail
         </a>
         <nav>
-          {views.filter((v) => !v.whole || selectors.length < tenants.length).map((v) => (
-            <a href={address(v.path)} aria-current={v === here ? 'page' : undefined}>
-              {v.name}
-            </a>
-          ))}
+          {views
+            .filter((v) => !v.whole || selectors.length < tenants.length)
+            .map((v) => (
+              <a href={address(v.path)} aria-current={v === here ? 'page' : undefined}>
+                {v.name}
+              </a>
+            ))}
         </nav>
         <FindBox />
         <Reading fixedTenant={!!me?.authentication && !me.tenant?.includes('|')} />

@@ -147,7 +147,11 @@ export function pageTest(name, run) {
     page.setDefaultTimeout(patience);
     page.on('pageerror', (err) => problems.push(err.stack));
     page.on('dialog', (dialog) => problems.push(dialog.message()));
-    page.on('request', (request) => [origin, page.mayVisit].some((at) => request.url().startsWith(`${at}/`)) || problems.push(request.url()));
+    page.on(
+      'request',
+      (request) =>
+        [origin, page.mayVisit].some((at) => request.url().startsWith(`${at}/`)) || problems.push(request.url()),
+    );
     page.on('console', (m) => /Content Security Policy/.test(m.text()) && problems.push(m.text()));
     const open = (view, params, at = node) => {
       origin = at.url;

@@ -11,28 +11,51 @@ async function newIssuer() {
   const codes = new Map();
   const token = (nonce) => {
     const exp = Math.floor(Date.now() / 1000) + issuer.seconds;
-    const claims = { iss: issuer.url, aud: 'pail', sub: '1', email: 'ada@example.com', groups: issuer.groups, exp, nonce };
-    const signed = [{ alg: 'RS256' }, claims].map((part) => Buffer.from(JSON.stringify(part)).toString('base64url')).join('.');
+    const claims = {
+      iss: issuer.url,
+      aud: 'pail',
+      sub: '1',
+      email: 'ada@example.com',
+      groups: issuer.groups,
+      exp,
+      nonce,
+    };
+    const signed = [{ alg: 'RS256' }, claims]
+      .map((part) => Buffer.from(JSON.stringify(part)).toString('base64url'))
+      .join('.');
     return `${signed}.${sign('sha256', Buffer.from(signed), privateKey).toString('base64url')}`;
   };
   const server = createServer(async (asked, reply) => {
     const { url } = issuer;
     const { pathname, searchParams } = new URL(asked.url, url);
-    const json = (body, status = 200) => reply.writeHead(status, { 'Content-Type': 'application/json' }).end(JSON.stringify(body));
+    const json = (body, status = 200) =>
+      reply.writeHead(status, { 'Content-Type': 'application/json' }).end(JSON.stringify(body));
     if (issuer.down) return json({}, 502);
     if (pathname === '/keys') return json({ keys: [publicKey.export({ format: 'jwk' })] });
     if (pathname === '/auth') {
       const code = randomUUID();
       codes.set(code, Object.fromEntries(searchParams));
-      const answer = new URLSearchParams({ state: searchParams.get('state'), ...(issuer.denies ? { error: 'access_denied' } : { code }) });
+      const answer = new URLSearchParams({
+        state: searchParams.get('state'),
+        ...(issuer.denies ? { error: 'access_denied' } : { code }),
+      });
       return reply.writeHead(302, { Location: `${searchParams.get('redirect_uri')}?${answer}` }).end();
     }
     if (pathname !== '/token') {
-      return json({ issuer: url, jwks_uri: `${url}/keys`, authorization_endpoint: `${url}/auth`, token_endpoint: `${url}/token` });
+      return json({
+        issuer: url,
+        jwks_uri: `${url}/keys`,
+        authorization_endpoint: `${url}/auth`,
+        token_endpoint: `${url}/token`,
+      });
     }
     const form = Object.fromEntries(new URLSearchParams(await text(asked)));
     const began = codes.get(form.code);
-    const proven = began?.code_challenge === createHash('sha256').update(form.code_verifier ?? '').digest('base64url');
+    const proven =
+      began?.code_challenge ===
+      createHash('sha256')
+        .update(form.code_verifier ?? '')
+        .digest('base64url');
     if (issuer.denies || !(proven || form.refresh_token === 'again')) return json({ error: 'invalid_grant' }, 400);
     issuer.tokens++;
     json({ access_token: 'opaque', refresh_token: 'again', id_token: token(began?.nonce) });
@@ -47,8 +70,21 @@ async function newSite(page) {
   const [issuer, store] = [await newIssuer(), newStore()];
   await store.pailLater('access', 'issuer', 'set', issuer.url, '--client-id', 'pail');
   store.pail('access', 'group', 'add', 'sre', '--tenant', 'acme', '--rights', 'manage');
-  store.pail('access', 'group', 'add', 'web', '--tenant', 'acme', '--rights', 'read', '--match', '{service_name="web"}');
-  const agent = { Authorization: `Bearer ${store.pail('access', 'add', 'agent', '--tenant', 'acme', '--rights', 'write')}` };
+  store.pail(
+    'access',
+    'group',
+    'add',
+    'web',
+    '--tenant',
+    'acme',
+    '--rights',
+    'read',
+    '--match',
+    '{service_name="web"}',
+  );
+  const agent = {
+    Authorization: `Bearer ${store.pail('access', 'add', 'agent', '--tenant', 'acme', '--rights', 'write')}`,
+  };
   const node = await store.startNode();
   page.mayVisit = issuer.url;
   const write = (service, line) => writeLogs(service, [{ line }], agent, node);
@@ -56,23 +92,26 @@ async function newSite(page) {
   return { issuer, node, write, signIn };
 }
 
-pageTest('a person signs in at the issuer, behind a prefix, and a live view outlasts their tokens', async (page, open) => {
-  const { issuer, node, write, signIn } = await newSite(page);
-  issuer.seconds = 8;
-  await open('logs', { q: '{service_name="vault"}', live: 1 }, await newProxy(node, '/pail'));
-  await signIn();
-  await write('vault', 'opened');
-  await texts(page.locator('.entry .text'), ['opened']);
-  assert.match(page.url(), /\/pail\/#\/logs\?q=/);
-  await eventually(() => assert(issuer.tokens >= 3));
-  await write('vault', 'closed');
-  await texts(page.locator('.entry .text'), ['closed', 'opened']);
-  assert.doesNotMatch(await page.locator('main').textContent(), /began again/);
+pageTest(
+  'a person signs in at the issuer, behind a prefix, and a live view outlasts their tokens',
+  async (page, open) => {
+    const { issuer, node, write, signIn } = await newSite(page);
+    issuer.seconds = 8;
+    await open('logs', { q: '{service_name="vault"}', live: 1 }, await newProxy(node, '/pail'));
+    await signIn();
+    await write('vault', 'opened');
+    await texts(page.locator('.entry .text'), ['opened']);
+    assert.match(page.url(), /\/pail\/#\/logs\?q=/);
+    await eventually(() => assert(issuer.tokens >= 3));
+    await write('vault', 'closed');
+    await texts(page.locator('.entry .text'), ['closed', 'opened']);
+    assert.doesNotMatch(await page.locator('main').textContent(), /could not go on/);
 
-  issuer.denies = true;
-  await page.getByText('expired').waitFor();
-  assert.doesNotMatch(page.url() + (await page.content()), /vault/);
-});
+    issuer.denies = true;
+    await page.getByText('expired').waitFor();
+    assert.doesNotMatch(page.url() + (await page.content()), /vault/);
+  },
+);
 
 pageTest('a sign-in that fails says why, and one that is narrowed shows its selector', async (page, open) => {
   const { issuer, node, write, signIn } = await newSite(page);

@@ -130,7 +130,12 @@ const inTargets: Search = async (text, signal) => {
 
 const inRules: Search = async (text, signal) => {
   if (text.length > maxName) return { card: false };
-  const { groups } = await getData<{ groups: Group[] }>('api/v1/rules', { 'rule_name[]': text }, signal);
+  const found = await getData<{ groups: Group[] }>('api/v1/rules', { 'rule_name[]': text }, signal).catch((error) => {
+    // A reader who is narrowed to a selector sees no rules.
+    if (!(error instanceof Refusal && error.status === 403)) throw error;
+  });
+  if (!found) return { card: false };
+  const { groups } = found;
   const rules = groups.flatMap((group) => group.rules).slice(0, maxNames);
   const links = rules.map((rule): Offer => [`Graph ${rule.name}, which is ${stateOf(rule)}`, queryLink(rule)]);
   return { where: 'The whole names of rules', card: offers('This is a rule', links) };

@@ -45,7 +45,9 @@ async function step<T>(form: Record<string, string>): Promise<T> {
 
 function keep({ token, seconds, refresh_token }: Session) {
   const now = Date.now();
-  renewal.set(refresh_token ? JSON.stringify({ token: refresh_token, due: now + seconds * 750, ends: now + seconds * 1000 }) : '');
+  renewal.set(
+    refresh_token ? JSON.stringify({ token: refresh_token, due: now + seconds * 750, ends: now + seconds * 1000 }) : '',
+  );
   secret.set(token);
 }
 
@@ -58,7 +60,12 @@ export function setSecret(value: string) {
 
 async function attempt(work: () => Promise<void>) {
   signingIn.set({ busy: true });
-  signingIn.set(await work().then(() => ({}), (error: Error) => ({ problem: error.message })));
+  signingIn.set(
+    await work().then(
+      () => ({}),
+      (error: Error) => ({ problem: error.message }),
+    ),
+  );
 }
 
 export const leaveForIssuer = () =>

@@ -6,7 +6,8 @@ import { useStore } from '../lib/store';
 /** `refused` is why the node does not take the tab's credential. */
 export function SignIn({ issuer, refused }: { issuer?: string; refused?: string }) {
   const { busy, problem } = useStore(signingIn);
-  const trouble = problem ?? (refused && `That credential is not valid, or has been revoked. The node says: ${refused}`);
+  const trouble =
+    problem ?? (refused && `That credential is not valid, or has been revoked. The node says: ${refused}`);
   return (
     <form class="card signin fields" onSubmit={(event) => setSecret(submitted(event).secret)}>
       <h1>

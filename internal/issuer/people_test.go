@@ -1,7 +1,8 @@
-package access
+package issuer
 
 import (
 	"encoding/base64"
+	"log/slog"
 	"net/http"
 	"strings"
 	"sync"
@@ -13,42 +14,75 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pail/internal/access/issuer"
-	"pail/internal/access/issuer/issuertest"
+	"pail/internal/access"
 	"pail/internal/base/refusal"
+	"pail/internal/issuer/issuertest"
 	"pail/internal/store/bucket"
 )
 
-func settingsAt(url string) issuer.Settings {
-	return issuer.Settings{URL: url, ClientID: issuertest.ClientID, Audiences: []string{"grafana"}, GroupsClaim: "groups"}
+const secret = "pail_0123456789abcdefghij"
+
+func newClient(t testing.TB) *bucket.Client {
+	client := bucket.NewClient(bucket.NewMemory(), bucket.ClientOptions{})
+	t.Cleanup(client.Close)
+	return client
 }
 
-func group(name, tenants string, rights Rights, match ...string) Credential {
-	g := NewCredential(name, tenants, rights)
+func open(t testing.TB, client *bucket.Client) *People {
+	quiet := slog.New(slog.DiscardHandler)
+	guard, err := access.Open(t.Context(), client, false, quiet)
+	require.NoError(t, err)
+	return Attach(t.Context(), guard, quiet)
+}
+
+func change(t testing.TB, client *bucket.Client, f func(*access.Policy) error) {
+	_, err := access.Change(t.Context(), client, f)
+	require.NoError(t, err)
+}
+
+func stored(t *testing.T, client *bucket.Client) []byte {
+	object, err := client.Get(t.Context(), access.Key, bucket.GetOptions{})
+	require.NoError(t, err)
+	return object.Data
+}
+
+func putBack(t *testing.T, client *bucket.Client, old []byte) {
+	_, err := client.Put(t.Context(), access.Key, old, bucket.Condition{})
+	require.NoError(t, err)
+}
+
+func settingsAt(url string) access.Issuer {
+	return access.Issuer{URL: url, ClientID: issuertest.ClientID, Audiences: []string{"grafana"}, GroupsClaim: "groups"}
+}
+
+func group(name, tenants string, rights access.Rights, match ...string) access.Credential {
+	g := access.NewCredential(name, tenants, rights)
 	g.Match = match
 	return g
 }
 
 // guardWithPeople has the credential agent, and the group sre if no others are given.
-func guardWithPeople(t testing.TB, groups ...Credential) (*Guard, *issuertest.Issuer, *bucket.Client) {
-	g, client := guardWithAgent(t)
+func guardWithPeople(t testing.TB, groups ...access.Credential) (*People, *issuertest.Issuer, *bucket.Client) {
+	client := newClient(t)
+	g := open(t, client)
 	i := issuertest.Start(t)
 	if len(groups) == 0 {
-		groups = append(groups, group("sre", "acme", Manage))
+		groups = append(groups, group("sre", "acme", access.Manage))
 	}
-	change(t, client, func(p *Policy) error {
+	change(t, client, func(p *access.Policy) error {
+		require.NoError(t, p.Add("agent", "acme", access.Write, secret))
 		p.SetIssuer(settingsAt(i.URL))
 		for _, g := range groups {
 			require.NoError(t, p.AddGroup(g))
 		}
 		return nil
 	})
-	require.NoError(t, g.Refresh(t.Context()))
+	require.NoError(t, g.guard.Refresh(t.Context()))
 	return g, i, client
 }
 
-func outcome(t testing.TB, g *Guard, token string) string {
-	_, err := g.Await(t.Context(), "Bearer "+token)
+func outcome(t testing.TB, g *People, token string) string {
+	_, err := g.Identify(t.Context(), "Bearer "+token)
 	if err == nil {
 		return "in"
 	}
@@ -89,19 +123,19 @@ func TestOnlyTheIssuersOwnTokensForPailCount(t *testing.T) {
 func TestAPersonHasEachGroupsRightsOnlyInItsTenants(t *testing.T) {
 	const web, db = `{team="web"}`, `{team="db"}`
 	g, i, _ := guardWithPeople(t,
-		group("web", "shop|billing", Read, web), group("db", "shop|billing", Read, db), group("sre", "billing", Manage),
-		group("sre", "lab", Read|Write, db), group("senders", "shop", Write), group("others", "secret", Admin))
-	person, err := g.Await(t.Context(), "Bearer "+i.Token(issuertest.Claims{"groups": []string{"web", "db", "sre", "senders"}}))
+		group("web", "shop|billing", access.Read, web), group("db", "shop|billing", access.Read, db), group("sre", "billing", access.Manage),
+		group("sre", "lab", access.Read|access.Write, db), group("senders", "shop", access.Write), group("others", "secret", access.Admin))
+	person, err := g.Identify(t.Context(), "Bearer "+i.Token(issuertest.Claims{"groups": []string{"web", "db", "sre", "senders"}}))
 	require.NoError(t, err)
 	assert.Equal(t, []string{"ada@example.com", "1815"}, []string{person.Name, person.Subject})
-	for need, tenants := range map[Rights]string{Read: "billing|lab|shop", Write: "billing|lab|shop", Rules: "billing", Manage: "billing"} {
+	for need, tenants := range map[access.Rights]string{access.Read: "billing|lab|shop", access.Write: "billing|lab|shop", access.Rules: "billing", access.Manage: "billing"} {
 		assert.Equal(t, []string{tenants}, person.For(need).Header, need)
 		assert.True(t, person.For(need).Rights.Allow(need))
 	}
-	assert.False(t, person.For(Manage).Covers("shop"))
-	assert.False(t, person.For(Manage).IsNarrowed())
-	assert.False(t, person.For(Monitor).Rights.Allow(Monitor))
-	reader := person.For(Read)
+	assert.False(t, person.For(access.Manage).Covers("shop"))
+	assert.False(t, person.For(access.Manage).IsNarrowed())
+	assert.False(t, person.For(access.Monitor).Rights.Allow(access.Monitor))
+	reader := person.For(access.Read)
 	assert.True(t, reader.IsNarrowed())
 	assert.Equal(t, []string{web, db}, reader.MatchIn("shop"), "a group that only writes widens nothing")
 	assert.Equal(t, []string{db}, reader.MatchIn("lab"))
@@ -119,14 +153,13 @@ func TestKnownKeysGoOnWhileTheIssuerFails(t *testing.T) {
 			unseen, stale := i.Token(issuertest.Claims{"sub": "2"}), i.Token(issuertest.Claims{"exp": 1})
 			i.Rotate(true)
 			assert.Regexp(t, "^503.*issuer's keys", outcome(t, g, i.Token(nil)))
-			change(t, client, limitAcme)
-			require.NoError(t, g.Refresh(t.Context()))
+			change(t, client, func(p *access.Policy) error { p.SetLimits("acme", access.Limits{Series: 1}); return nil })
+			require.NoError(t, g.guard.Refresh(t.Context()))
 			assert.Equal(t, "in", outcome(t, g, unseen), "also under a new policy")
 			assert.Equal(t, "in", outcome(t, g, secret))
 			assert.Regexp(t, "^401", outcome(t, g, stale))
 
-			started, err := Open(t.Context(), client, true, quiet)
-			require.NoError(t, err)
+			started := open(t, client)
 			assert.Equal(t, "in", outcome(t, started, secret))
 			assert.Regexp(t, "^503", outcome(t, started, unseen))
 			i.Fail(nil)
@@ -145,7 +178,7 @@ func TestANewKeyCountsAtOnceAndAWithdrawnOneAfterTheNextFetch(t *testing.T) {
 	assert.Equal(t, "in", outcome(t, g, second))
 	assert.Equal(t, "in", outcome(t, g, first))
 	i.Rotate(false)
-	go g.RunKeys(t.Context())
+	go g.Run(t.Context())
 	assert.Eventually(t, func() bool { return strings.HasPrefix(outcome(t, g, first), "401") }, time.Minute, time.Millisecond)
 	assert.Regexp(t, "^401", outcome(t, g, second))
 	assert.Equal(t, "in", outcome(t, g, i.Token(nil)))
@@ -168,7 +201,7 @@ func TestARememberedTokenFollowsThePolicyAndTheClock(t *testing.T) {
 	token := i.Token(nil)
 	require.Equal(t, "in", outcome(t, g, token))
 	header := "Bearer " + token
-	assert.Zero(t, testing.AllocsPerRun(10, func() { _, _ = g.Identify(header) }))
+	assert.Zero(t, testing.AllocsPerRun(10, func() { _, _ = g.guard.Identify(header) }))
 
 	ends := time.Now().Add(2 * time.Second).Truncate(time.Second)
 	brief := i.Token(issuertest.Claims{"exp": ends.Unix()})
@@ -178,68 +211,70 @@ func TestARememberedTokenFollowsThePolicyAndTheClock(t *testing.T) {
 	time.Sleep(time.Until(ends))
 	assert.Regexp(t, "^401.*expired", outcome(t, g, brief))
 
-	change(t, client, func(p *Policy) error { p.RemoveGroup("sre"); return nil })
-	require.NoError(t, g.Refresh(t.Context()))
+	change(t, client, func(p *access.Policy) error { p.RemoveGroup("sre"); return nil })
+	require.NoError(t, g.guard.Refresh(t.Context()))
 	assert.Regexp(t, "^403", outcome(t, g, token))
 }
 
 func TestACredentialExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := newClient(t)
-		guest := NewCredential("guest", "acme", Read)
+		guest := access.NewCredential("guest", "acme", access.Read)
 		guest.Expires = time.Now().Add(time.Hour)
-		change(t, client, func(p *Policy) error { return p.AddCredential(guest, secret) })
+		change(t, client, func(p *access.Policy) error { return p.AddCredential(guest, secret) })
 		old := stored(t, client)
-		g := running(t, client)
+		g := open(t, client)
+		go g.guard.Run(t.Context())
 		time.Sleep(time.Hour - time.Millisecond)
 		assert.Equal(t, "in", outcome(t, g, secret))
 		time.Sleep(time.Millisecond)
 		assert.Equal(t, "401 the credential of guest expired at 2000-01-01T01:00:00Z", outcome(t, g, secret))
 		putBack(t, client, old)
-		assert.False(t, honours(g, secret))
+		time.Sleep(access.Lease)
+		assert.Regexp(t, "^401", outcome(t, g, secret))
 	})
 }
 
 func TestAnOldCopyBringsBackNoGroupOrIssuerOrLongerLife(t *testing.T) {
-	g, i, client := guardWithPeople(t, group("sre", "acme", Admin), group("web", "acme", Read), group("db", "acme", Read))
+	g, i, client := guardWithPeople(t, group("sre", "acme", access.Admin), group("web", "acme", access.Read), group("db", "acme", access.Read))
 	old := stored(t, client)
-	change(t, client, func(p *Policy) error {
+	change(t, client, func(p *access.Policy) error {
 		p.RemoveGroup("sre")
 		p.RemoveGroup("web")
 		p.Credentials[0].Expires = time.Now().Add(time.Hour)
-		return p.AddGroup(group("web", "acme", Read, `{team="web"}`))
+		return p.AddGroup(group("web", "acme", access.Read, `{team="web"}`))
 	})
 	putBack(t, client, old)
-	require.NoError(t, g.Refresh(t.Context()))
+	require.NoError(t, g.guard.Refresh(t.Context()))
 	for name, want := range map[string]string{"sre": "^403", "web": "^403", "db": "^in"} {
 		assert.Regexp(t, want, outcome(t, g, i.Token(issuertest.Claims{"groups": name})), name)
 	}
 	assert.Regexp(t, "^401", outcome(t, g, secret))
-	change(t, client, func(p *Policy) error { return p.AddGroup(group("sre", "acme", Admin)) })
-	require.NoError(t, g.Refresh(t.Context()))
+	change(t, client, func(p *access.Policy) error { return p.AddGroup(group("sre", "acme", access.Admin)) })
+	require.NoError(t, g.guard.Refresh(t.Context()))
 	assert.Equal(t, "in", outcome(t, g, i.Token(nil)), "once it is added again")
 
 	old = stored(t, client)
-	change(t, client, func(p *Policy) error { p.SetIssuer(settingsAt("https://next.example.com")); return nil })
+	change(t, client, func(p *access.Policy) error { p.SetIssuer(settingsAt("https://next.example.com")); return nil })
 	putBack(t, client, old)
-	require.NoError(t, g.Refresh(t.Context()))
+	require.NoError(t, g.guard.Refresh(t.Context()))
 	assert.Regexp(t, "^401", outcome(t, g, i.Token(nil)))
-	p, err := Load(t.Context(), client)
+	p, err := access.Load(t.Context(), client)
 	require.NoError(t, err)
 	assert.Nil(t, p.Issuer)
 }
 
 func TestARestoreKeepsTheIssuerAndGroupsOnlyWithTheCredentials(t *testing.T) {
 	_, _, client := guardWithPeople(t)
-	source, err := Load(t.Context(), client)
+	source, err := access.Load(t.Context(), client)
 	require.NoError(t, err)
-	exported, err := Export(t.Context(), client)
+	exported, err := access.Export(t.Context(), client)
 	require.NoError(t, err)
-	kept, err := Import(t.Context(), newClient(t), exported, true)
+	kept, err := access.Import(t.Context(), newClient(t), exported, true)
 	require.NoError(t, err)
 	assert.Equal(t, source.Issuer, kept.Issuer)
 	assert.Equal(t, source.Groups, kept.Groups)
-	shut, err := Import(t.Context(), newClient(t), exported, false)
+	shut, err := access.Import(t.Context(), newClient(t), exported, false)
 	require.NoError(t, err)
 	assert.True(t, shut.Authentication)
 	assert.False(t, shut.LetsIn())
@@ -248,16 +283,16 @@ func TestARestoreKeepsTheIssuerAndGroupsOnlyWithTheCredentials(t *testing.T) {
 func TestBadGroupsAndIssuersAreRefused(t *testing.T) {
 	_, _, client := guardWithPeople(t)
 	before := stored(t, client)
-	for want, f := range map[string]func(*Policy) error{
-		"remove it first": func(p *Policy) error { return p.AddGroup(group("sre", "acme|other", Read)) },
-		"name must":       func(p *Policy) error { return p.AddGroup(group("a\nb", "acme", Read)) },
-		"a tenant must":   func(p *Policy) error { return p.AddGroup(group("web", "a b", Read)) },
-		"narrows only":    func(p *Policy) error { return p.AddGroup(group("web", "acme", Manage, `{a="b"}`)) },
-		"has no issuer":   func(p *Policy) error { p.Issuer = nil; return p.AddGroup(group("web", "acme", Read)) },
-		"https://":        func(p *Policy) error { p.SetIssuer(settingsAt("http://login.example.com")); return nil },
-		"client id":       func(p *Policy) error { p.Issuer.ClientID = ""; return nil },
+	for want, f := range map[string]func(*access.Policy) error{
+		"remove it first": func(p *access.Policy) error { return p.AddGroup(group("sre", "acme|other", access.Read)) },
+		"name must":       func(p *access.Policy) error { return p.AddGroup(group("a\nb", "acme", access.Read)) },
+		"a tenant must":   func(p *access.Policy) error { return p.AddGroup(group("web", "a b", access.Read)) },
+		"narrows only":    func(p *access.Policy) error { return p.AddGroup(group("web", "acme", access.Manage, `{a="b"}`)) },
+		"has no issuer":   func(p *access.Policy) error { p.Issuer = nil; return p.AddGroup(group("web", "acme", access.Read)) },
+		"https://":        func(p *access.Policy) error { p.SetIssuer(settingsAt("http://login.example.com")); return nil },
+		"client id":       func(p *access.Policy) error { p.Issuer.ClientID = ""; return nil },
 	} {
-		_, err := Change(t.Context(), client, f)
+		_, err := access.Change(t.Context(), client, f)
 		assert.ErrorContains(t, err, want)
 	}
 	assert.Equal(t, before, stored(t, client))
@@ -270,7 +305,7 @@ func FuzzToken(f *testing.F) {
 	f.Add(token)
 	f.Add("e30.e30.")
 	f.Fuzz(func(t *testing.T, sent string) {
-		if caller, err := g.view.Load().identify("Bearer " + sent); err == nil && sent != secret {
+		if caller, err := g.guard.Identify("Bearer " + sent); err == nil && sent != secret {
 			assert.Equal(t, "ada@example.com", caller.Name)
 		}
 	})
@@ -283,13 +318,13 @@ func BenchmarkToken(b *testing.B) {
 	header := "Bearer " + token
 	b.Run("remembered", func(b *testing.B) {
 		for b.Loop() {
-			_, _ = g.Identify(header)
+			_, _ = g.guard.Identify(header)
 		}
 	})
 	b.Run("new", func(b *testing.B) {
 		for b.Loop() {
-			g.view.Load().people.verified.Purge()
-			_, _ = g.Identify(header)
+			g.verified.Purge()
+			_, _ = g.guard.Identify(header)
 		}
 	})
 }

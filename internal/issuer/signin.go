@@ -11,6 +11,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
 
+	"pail/internal/access"
 	"pail/internal/base/outgoing"
 	"pail/internal/base/refusal"
 )
@@ -35,14 +36,14 @@ type Session struct {
 	RefreshToken string `json:"refresh_token,omitempty"`
 }
 
-func (i *Issuer) config(ctx context.Context, s *Settings, redirect string) (*oauth2.Config, error) {
+func (i *Issuer) config(ctx context.Context, s *access.Issuer, redirect string) (*oauth2.Config, error) {
 	if len(i.Keys().set.PublicKeys) == 0 {
 		if err := i.Refresh(ctx); err != nil {
 			return nil, err
 		}
 	}
 	endpoint := i.Keys().endpoint
-	if err := cmp.Or(checkURL("the issuer's authorization_endpoint", endpoint.AuthURL), checkURL("the issuer's token_endpoint", endpoint.TokenURL)); err != nil {
+	if err := cmp.Or(access.CheckURL("the issuer's authorization_endpoint", endpoint.AuthURL), access.CheckURL("the issuer's token_endpoint", endpoint.TokenURL)); err != nil {
 		return nil, refusal.Invalid.Errorf("nobody can sign in here: %w", err)
 	}
 	if s.ClientSecret == "" {
@@ -58,7 +59,7 @@ func (i *Issuer) config(ctx context.Context, s *Settings, redirect string) (*oau
 func nonceOf(verifier string) string { return oauth2.S256ChallengeFromVerifier("nonce " + verifier) }
 
 // Begin starts a sign-in that ends at redirect. The issuer refuses an address that is not registered there.
-func (i *Issuer) Begin(ctx context.Context, s *Settings, redirect string) (Departure, error) {
+func (i *Issuer) Begin(ctx context.Context, s *access.Issuer, redirect string) (Departure, error) {
 	config, err := i.config(ctx, s, redirect)
 	if err != nil {
 		return Departure{}, err
@@ -69,51 +70,51 @@ func (i *Issuer) Begin(ctx context.Context, s *Settings, redirect string) (Depar
 }
 
 // Finish trades the code with which a browser has come back.
-func (i *Issuer) Finish(ctx context.Context, s *Settings, redirect, code, verifier string) (Session, error) {
+func (i *Issuer) Finish(ctx context.Context, s *access.Issuer, redirect, code, verifier string) (Session, error) {
 	session, person, err := i.obtain(ctx, s, redirect, func(ctx context.Context, config *oauth2.Config) (*oauth2.Token, error) {
 		return config.Exchange(ctx, code, oauth2.VerifierOption(verifier))
 	})
-	if err == nil && person.nonce != nonceOf(verifier) {
+	if err == nil && person.Nonce != nonceOf(verifier) {
 		return Session{}, refusal.Forbidden.Errorf("the issuer's token is from another sign-in: sign in again")
 	}
 	return session, err
 }
 
 // Renew trades a Session's RefreshToken for the next Session.
-func (i *Issuer) Renew(ctx context.Context, s *Settings, refreshToken string) (Session, error) {
+func (i *Issuer) Renew(ctx context.Context, s *access.Issuer, refreshToken string) (Session, error) {
 	session, _, err := i.obtain(ctx, s, "", func(ctx context.Context, config *oauth2.Config) (*oauth2.Token, error) {
 		return config.TokenSource(ctx, &oauth2.Token{RefreshToken: refreshToken}).Token()
 	})
 	return session, err
 }
 
-func (i *Issuer) obtain(ctx context.Context, s *Settings, redirect string, trade func(context.Context, *oauth2.Config) (*oauth2.Token, error)) (Session, Person, error) {
+func (i *Issuer) obtain(ctx context.Context, s *access.Issuer, redirect string, trade func(context.Context, *oauth2.Config) (*oauth2.Token, error)) (Session, access.Person, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	select {
 	case i.signIns <- struct{}{}:
 		defer func() { <-i.signIns }()
 	case <-ctx.Done():
-		return Session{}, Person{}, refusal.Unavailable.Errorf("too many sign-ins are waiting for the issuer: try again")
+		return Session{}, access.Person{}, refusal.Unavailable.Errorf("too many sign-ins are waiting for the issuer: try again")
 	}
 	config, err := i.config(ctx, s, redirect)
 	if err != nil {
-		return Session{}, Person{}, err
+		return Session{}, access.Person{}, err
 	}
 	granted, err := trade(oidc.ClientContext(ctx, outgoing.Client(transport, requestTimeout)), config)
 	if err != nil {
-		return Session{}, Person{}, classify(err)
+		return Session{}, access.Person{}, classify(err)
 	}
 	token, _ := granted.Extra("id_token").(string)
 	person, err := i.Keys().Verify(s, token)
 	if errors.Is(err, ErrUnknownKey) {
 		if err := i.Refresh(ctx); err != nil {
-			return Session{}, Person{}, err
+			return Session{}, access.Person{}, err
 		}
 		person, err = i.Keys().Verify(s, token)
 	}
 	if err != nil {
-		return Session{}, Person{}, refusal.Forbidden.Errorf("the issuer gave no ID token that Pail accepts: %s", err)
+		return Session{}, access.Person{}, refusal.Forbidden.Errorf("the issuer gave no ID token that Pail accepts: %s", err)
 	}
 	return Session{token, int64(time.Until(person.Expires).Seconds()), granted.RefreshToken}, person, nil
 }

@@ -7,10 +7,7 @@ package issuer
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net/netip"
-	"net/url"
 	"sync/atomic"
 	"time"
 
@@ -28,38 +25,6 @@ const (
 	patience = 3 * time.Second
 )
 
-// Settings say whose tokens count, and how to read them.
-type Settings struct {
-	URL string `json:"url"`
-	// ClientID is Pail's name at the issuer. A token must be meant for it, or for one of Audiences.
-	ClientID     string   `json:"client_id"`
-	ClientSecret string   `json:"client_secret,omitempty"`
-	Audiences    []string `json:"audiences,omitempty"`
-	GroupsClaim  string   `json:"groups_claim"`
-	// Scopes are asked for at a sign-in, besides the standard ones.
-	Scopes []string `json:"scopes,omitempty"`
-}
-
-// Check refuses settings that no issuer can have.
-func (s *Settings) Check() error {
-	if s.ClientID == "" || s.GroupsClaim == "" {
-		return errors.New("an issuer needs a client id, and the name of the claim that lists a person's groups")
-	}
-	return checkURL("the issuer", s.URL)
-}
-
-// checkURL refuses an address at which a stranger on the network could answer.
-func checkURL(what, text string) error {
-	u, err := url.Parse(text)
-	if err == nil && u.Host != "" && u.User == nil {
-		addr, _ := netip.ParseAddr(u.Hostname())
-		if u.Scheme == "https" || u.Scheme == "http" && (addr.IsLoopback() || u.Hostname() == "localhost") {
-			return nil
-		}
-	}
-	return fmt.Errorf("%s, %.200q, must be a URL that begins with https://, or with http:// on loopback", what, text)
-}
-
 var transport = outgoing.Brief.Transport()
 
 // Issuer is what one node knows of an issuer. It is safe for concurrent use.
@@ -70,8 +35,8 @@ type Issuer struct {
 	signIns chan struct{} // one for each that is under way
 }
 
-// New returns an Issuer that knows no keys yet. Its fetches end with life.
-func New(life context.Context, url string) *Issuer {
+// newIssuer returns an Issuer that knows no keys yet. Its fetches end with life.
+func newIssuer(life context.Context, url string) *Issuer {
 	i := &Issuer{url: url, signIns: make(chan struct{}, maxSignIns)}
 	i.keys.Store(&Keys{})
 	// With one fetch at a time, older keys never replace newer ones.
@@ -84,9 +49,6 @@ func New(life context.Context, url string) *Issuer {
 	}).AtMost(1)
 	return i
 }
-
-// URL returns the issuer's.
-func (i *Issuer) URL() string { return i.url }
 
 // Keys returns those that were last fetched.
 func (i *Issuer) Keys() *Keys { return i.keys.Load() }

@@ -9,12 +9,12 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/go-jose/go-jose/v4"
 	"golang.org/x/oauth2"
 
+	"pail/internal/access"
 	"pail/internal/base/outgoing"
 	"pail/internal/base/refusal"
 )
@@ -49,7 +49,7 @@ func Fetch(ctx context.Context, url string) (*Keys, error) {
 	if err := provider.Claims(&published); err != nil {
 		return nil, fmt.Errorf("read the OpenID configuration of %s: %w", url, err)
 	}
-	if err := checkURL("the issuer's jwks_uri", published.KeysURL); err != nil {
+	if err := access.CheckURL("the issuer's jwks_uri", published.KeysURL); err != nil {
 		return nil, err
 	}
 	keys := &Keys{endpoint: provider.Endpoint()}
@@ -89,16 +89,6 @@ func (k *Keys) download(ctx context.Context, client *http.Client, url string) er
 	return nil
 }
 
-// Person is whom a token stands for.
-type Person struct {
-	// Subject is the issuer's id for the person, and Name is their address or user name, if the token has one.
-	Subject, Name string
-	Groups        []string
-	Expires       time.Time
-
-	nonce string
-}
-
 // signatureCheck notes that a signature has failed, which the library's error does not keep.
 type signatureCheck struct {
 	oidc.KeySet
@@ -112,36 +102,36 @@ func (c *signatureCheck) VerifySignature(ctx context.Context, token string) ([]b
 }
 
 // Verify checks a token's signature, issuer, audience and times.
-func (k *Keys) Verify(s *Settings, token string) (Person, error) {
+func (k *Keys) Verify(s *access.Issuer, token string) (access.Person, error) {
 	signature := &signatureCheck{KeySet: &k.set}
 	verifier := oidc.NewVerifier(s.URL, signature, &oidc.Config{SkipClientIDCheck: true, SupportedSigningAlgs: algorithms})
 	verified, err := verifier.Verify(context.Background(), token) // it does not wait
 	if signature.failed {
-		return Person{}, ErrUnknownKey
+		return access.Person{}, ErrUnknownKey
 	}
-	var person Person
+	var person access.Person
 	if err == nil {
-		person, err = s.personOf(verified)
+		person, err = personOf(s, verified)
 	}
 	if err != nil {
-		return Person{}, refusal.Unauthenticated.Errorf("the token is not valid: %.300s", err)
+		return access.Person{}, refusal.Unauthenticated.Errorf("the token is not valid: %.300s", err)
 	}
 	return person, nil
 }
 
-func (s *Settings) personOf(token *oidc.IDToken) (Person, error) {
+func personOf(s *access.Issuer, token *oidc.IDToken) (access.Person, error) {
 	if !slices.ContainsFunc(token.Audience, func(a string) bool { return a == s.ClientID || slices.Contains(s.Audiences, a) }) {
-		return Person{}, fmt.Errorf("its audience is %q, and not %q", token.Audience, s.ClientID)
+		return access.Person{}, fmt.Errorf("its audience is %q, and not %q", token.Audience, s.ClientID)
 	}
 	var claims map[string]any
 	if err := token.Claims(&claims); err != nil {
-		return Person{}, err
+		return access.Person{}, err
 	}
 	email, _ := claims["email"].(string)
 	user, _ := claims["preferred_username"].(string)
-	person := Person{Subject: token.Subject, Name: cmp.Or(email, user, token.Subject), Expires: token.Expiry, nonce: token.Nonce}
+	person := access.Person{Subject: token.Subject, Name: cmp.Or(email, user, token.Subject), Expires: token.Expiry, Nonce: token.Nonce}
 	if person.Subject == "" {
-		return Person{}, errors.New("it names no subject")
+		return access.Person{}, errors.New("it names no subject")
 	}
 	groups, isList := claims[s.GroupsClaim].([]any)
 	if !isList {
