@@ -8,11 +8,14 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"os"
 	"runtime"
 	"slices"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"pail/internal/access"
 	"pail/internal/base/round"
@@ -47,6 +50,10 @@ type serveCommand struct {
 	Memory          string        `placeholder:"SIZE" help:"The memory this node may use, such as 8GiB. The default is the cgroup's limit, or all of the machine's."`
 	FlushInterval   time.Duration `placeholder:"DURATION" help:"The longest that a write waits for its zone's next flush. By default it is 100ms, and up to 650ms while a zone keeps writing under 1 MB a second. Shorter is faster and costs more requests. At most 5s. Give every ingester the same."`
 	CompactInterval time.Duration `default:"30s" help:"How often a shard's tail is written out as blocks. Shorter takes less memory and more merging. At most 30m."`
+	// CacheDir spares queries the bucket, and the node the memory for pages and filters. It is empty because a node needs no disk,
+	// and because rows then lie outside the bucket. Set it where query nodes have a fast local disk. journal/blocks-at-hand.md has the gain.
+	CacheDir  string `placeholder:"DIR" help:"Keep copies of the newest blocks in this directory, which no other node may use. It may be lost at any time."`
+	CacheSize string `default:"10GiB" placeholder:"SIZE" help:"The most that --cache-dir holds. The default is 10GiB."`
 	// Alertmanager has alerts sent. Without it rules are evaluated, but nobody is told. It is empty because only the operator
 	// knows the address. Set it as soon as an alert should reach someone. The gain was not measured. See journal/alert-state.md.
 	Alertmanager  []string          `placeholder:"URL" help:"Send alerts to this Alertmanager. Repeat it for each of a cluster, and give every query node the same."`
@@ -100,6 +107,10 @@ func (c *serveCommand) Run(ctx context.Context) error {
 	go paceCollector(ctx, memory)
 	runtime.MemProfileRate = profileEvery
 	go boundHeapProfile(ctx, memory)
+	cacheBytes, err := humanize.ParseBytes(c.CacheSize)
+	if err != nil {
+		return fmt.Errorf("read --cache-size: %w; give it a size such as 10GiB", err)
+	}
 	external, err := rules.NewExternal(c.ExternalURL, c.ExternalLabel)
 	if err != nil {
 		return err
@@ -153,6 +164,8 @@ func (c *serveCommand) Run(ctx context.Context) error {
 		Query:           slices.Contains(c.Roles, "query"),
 		Memory:          memory,
 		Program:         programBytes,
+		CacheDir:        c.CacheDir,
+		CacheBytes:      int64(min(cacheBytes, math.MaxInt64)),
 		FlushInterval:   c.FlushInterval,
 		NoHedging:       c.NoHedging,
 		FlushAlone:      c.FlushAlone,

@@ -62,6 +62,9 @@ func (p *Proposer) Propose(ctx context.Context, kind signal.Kind, build func(sig
 	defer claim.Abandon()
 	sink := block.NewSink(p.client, kind, func() block.ID { return block.ID{Lane: uint64(lane.Lane), N: claim.Number()} })
 	sink.Prime(p.cache).WeighWith(p.signals[kind].Weigh)
+	if kind == signal.Logs {
+		sink.KeepWhole()
+	}
 	defer sink.Discard()
 	proposal, err := build(sink)
 	if err != nil {

@@ -90,6 +90,9 @@ type Block interface {
 	// along with the length. It costs one request, needs nothing else of the
 	// block, and caches nothing.
 	Fetch(ctx context.Context, s Span, check func([]byte) error) ([]byte, error)
+	// Hold says that later queries will read other parts of a span, such as a filter. It may then be loaded
+	// in the background and kept in memory. It never waits.
+	Hold(Span)
 	// Memo caches something decoded from the block, such as its footer or an
 	// index, under a name. load also returns the memory that the value takes,
 	// which must share none with what Read returned.

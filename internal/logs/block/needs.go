@@ -204,6 +204,7 @@ func (s *sifting) probeSlices(ctx context.Context, on sheet, rowGroups []int, fr
 		blooms = append(blooms, rowGroup-on.endGroup+len(on.sliced))
 	}
 	failed := make([]uint64, len(rowGroups))
+	s.file.Block.Hold(on.Span)
 	holds, err := on.sliced.Probe(ctx, s.file.Block, on.Offset, blooms, ids)
 	for id := range holds {
 		for i, held := range holds[id] {

@@ -108,3 +108,6 @@ func (b *Block) Remember(name string, value any, _ int64) { b.memos.Store(name, 
 
 // Recall implements signal.Block.
 func (b *Block) Recall(name string) (any, bool) { return b.memos.Load(name) }
+
+// Hold implements signal.Block.
+func (b *Block) Hold(signal.Span) {}

@@ -39,6 +39,9 @@ type Cache struct {
 	keepsPages bool
 	tick       atomic.Uint32 // how often it has aged
 	trial      trial
+	residents  residents
+	most       int64 // of items and residents together, under the lock of residents
+	disk       *Disk // or nil
 
 	mu    sync.Mutex
 	loads map[name]*load
@@ -47,17 +50,18 @@ type Cache struct {
 // NewCache returns a Cache that holds about this many bytes at most.
 func NewCache(client *bucket.Client, bytes int64) *Cache {
 	const overhead = 200 // of an entry
-	return &Cache{client: client, keepsPages: true, loads: map[name]*load{}, items: otter.Must(&otter.Options[name, *item]{
+	c := &Cache{client: client, keepsPages: true, loads: map[name]*load{}, items: otter.Must(&otter.Options[name, *item]{
 		MaximumWeight: uint64(max(bytes, 1)),
 		Weigher: func(n name, it *item) uint32 {
 			return uint32(min(max(it.bytes, 0)+int64(len(n.memo))+overhead, math.MaxUint32))
 		},
 		Executor: func(task func()) { task() }, // whoever adds evicts, so the bound holds under load
 	})}
+	c.residents.byBlock = map[ID][]*resident{}
+	c.residents.wishes = make(chan wish, maxWishes)
+	c.Resize(bytes)
+	return c
 }
-
-// Resize changes the most that c holds.
-func (c *Cache) Resize(bytes int64) { c.items.SetMaximum(uint64(max(bytes, 1))) }
 
 // Open returns a block that is read through c. It does no I/O and holds no memory.
 func (c *Cache) Open(m Meta) signal.Block { return &reader{c, m} }
@@ -84,6 +88,7 @@ func (c *Cache) Forget(gone map[ID]bool) {
 	if len(gone) == 0 {
 		return
 	}
+	c.evict(func(r *resident) bool { return gone[r.id] })
 	for n := range c.items.Keys() {
 		if gone[n.id] {
 			c.items.Invalidate(n)
@@ -92,7 +97,11 @@ func (c *Cache) Forget(gone map[ID]bool) {
 }
 
 // Bytes returns the memory in use.
-func (c *Cache) Bytes() int64 { return int64(c.items.WeightedSize()) }
+func (c *Cache) Bytes() int64 {
+	c.residents.mu.RLock()
+	defer c.residents.mu.RUnlock()
+	return int64(c.items.WeightedSize()) + c.residents.bytes
+}
 
 // load is the making of one item, by the first caller to miss it. That caller
 // does the work under its own context while later ones wait; if it gives up,

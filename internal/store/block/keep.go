@@ -3,6 +3,7 @@ package block
 import (
 	"context"
 	"hash/maphash"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -126,15 +127,33 @@ func (c *Cache) drop(n name, tick uint16) {
 	*slot = mark{hash, tick}
 }
 
-// Run drops what nobody reads any more, until ctx ends.
+// Run loads what is to be held, drops what nobody reads any more, and keeps the Disk, until ctx ends.
 func (c *Cache) Run(ctx context.Context) {
-	for round.Rest(ctx, ageEvery) {
-		c.age()
+	jobs := slices.Repeat([]func(context.Context){c.grantWishes}, wishesAtOnce)
+	jobs = append(jobs, func(ctx context.Context) {
+		for round.Rest(ctx, ageEvery) {
+			c.age()
+		}
+	})
+	if c.disk != nil {
+		jobs = append(jobs, (&mirror{Disk: c.disk, cache: c}).run)
+		jobs = append(jobs, slices.Repeat([]func(context.Context){c.disk.serveReads}, diskReaders)...)
+	}
+	group, ctx := round.NewGroup(ctx)
+	for _, job := range jobs {
+		group.Go(func() error {
+			job(ctx)
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		panic(err) // a job's own
 	}
 }
 
 func (c *Cache) age() {
 	tick := c.tick.Add(1)
+	c.evict(func(r *resident) bool { return tick-r.lastRead.Load() > uint32(smallIdle/ageEvery) })
 	for n, it := range c.items.All() {
 		if tick-it.lastRead.Load() > idleTicks(n, it.bulky) {
 			c.items.Invalidate(n)

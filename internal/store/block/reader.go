@@ -44,6 +44,9 @@ func (r *reader) Remember(memo string, value any, bytes int64) {
 }
 
 func (r *reader) Read(ctx context.Context, spans ...signal.Span) ([][]byte, error) {
+	if out := r.cache.resident(r.meta.ID, spans); out != nil {
+		return out, nil
+	}
 	g := gathering{reader: r, boundary: r.meta.endingOffset()}
 	if err := g.plan(spans); err != nil {
 		return nil, err
@@ -84,6 +87,9 @@ func (r *reader) within(s signal.Span) error {
 
 // fetch reads a range that verify accepts.
 func (r *reader) fetch(ctx context.Context, offset, length int64, verify func([]byte) error) error {
+	if r.cache.disk.read(ctx, r.meta, offset, length, verify) {
+		return nil
+	}
 	key := r.meta.ID.Key()
 	var flaw error
 	var unverified unverifiable
@@ -225,9 +231,13 @@ func (g *gathering) fetchPages(ctx context.Context, pages []*wanted) error {
 		checksums.err = round.Try(func() error { return g.needEnding(ctx) })
 		return checksums.err
 	})
+	gap := int64(maxGap)
+	if g.cache.disk.has(g.meta) {
+		gap = 0
+	}
 	for len(pages) > 0 {
 		n := 1
-		for n < len(pages) && pages[n].page-pages[n-1].page-1 <= maxGap && pages[n].page-pages[0].page < maxRun {
+		for n < len(pages) && pages[n].page-pages[n-1].page-1 <= gap && pages[n].page-pages[0].page < maxRun {
 			n++
 		}
 		run := pages[:n]
@@ -259,7 +269,7 @@ func (g *gathering) fetchRun(ctx context.Context, run []*wanted, checksums *load
 		}
 		return nil
 	})
-	keep := g.cache.keepsPages && !signal.IsReadOnce(ctx)
+	keep := g.cache.keepsPages && !signal.IsReadOnce(ctx) && !g.cache.disk.has(g.meta)
 	for _, w := range run {
 		if err == nil && keep {
 			g.cache.set(g.name(w.page), bytes.Clone(w.data), pageSize) // or one page would hold the whole reply in memory

@@ -49,6 +49,7 @@ type Sink struct {
 	client *bucket.Client
 	kind   signal.Kind
 	cache  *Cache
+	whole  bool // see KeepWhole
 	weigh  func(context.Context, signal.Block) (signal.Weight, error)
 
 	mu       sync.Mutex
@@ -69,6 +70,11 @@ func (s *Sink) Prime(c *Cache) *Sink {
 	s.cache = c
 	return s
 }
+
+// KeepWhole makes s also give the cache that it primes all of each block that was stored by one request, as a flush's are.
+// That spares searches of recent rows the bucket. It is off because it takes memory until the block is merged: turn
+// it on for a signal that has no other cache of its recent rows. journal/blocks-at-hand.md has the gain.
+func (s *Sink) KeepWhole() { s.whole = true }
 
 // WeighWith makes s open each block with weigh before it counts as finished, and
 // record the answer in its Meta. It returns s.
@@ -269,6 +275,9 @@ func (s *Sink) add(ctx context.Context, m Meta, end []byte) error {
 		if err != nil {
 			return fmt.Errorf("open %s, which was just written: %w", m.ID.Key(), err)
 		}
+	}
+	if s.whole && s.cache != nil && int64(len(end)) == m.Size && m.endingOffset() > 0 {
+		s.cache.keepWhole(m, bytes.Clone(end)) // which has room to spare
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
