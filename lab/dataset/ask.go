@@ -25,28 +25,27 @@ func (r *run) askAll(ctx context.Context, set Set, rows int64) (*Report, error) 
 	if err := r.cluster.Store.SetProfile(ctx, r.Profile); err != nil {
 		return nil, err
 	}
+	awaitIdle(ctx, r.node) // which may be filling its --cache-dir
 	r.say("asking %s", r.node.URL)
 	for _, q := range set.Questions {
 		title := q.Kind + " " + q.Name
 		if r.Only != nil && !r.Only.MatchString(title) {
 			continue
 		}
-		if !r.Cached {
-			q.Pail = q.Pail.uncached()
-		}
+		ofPail, ofPeer := r.turnsOf(q)
 		result := Result{Name: q.Name, Kind: q.Kind}
 		if r.Cold != nil && r.Cold.MatchString(title) {
-			if result.Cold, err = r.askCold(ctx, q); err != nil {
+			if result.Cold, err = r.askCold(ctx, ofPail); err != nil {
 				return nil, err
 			}
 		}
-		if result.Warm, err = r.askPail(ctx, q, warmUps, r.Runs); err != nil {
+		if result.Warm, err = r.askPail(ctx, ofPail, warmUps, r.Runs); err != nil {
 			return nil, err
 		}
 		if r.peer != nil && q.Peer.Path != "" {
-			result.Peer = timed(ctx, q.Peer, r.peer.URL, warmUps, nil)
+			result.Peer = timed(ctx, ofPeer, r.peer.URL, warmUps)
 			if result.Peer.Refused == "" {
-				result.Peer = timed(ctx, q.Peer, r.peer.URL, r.Runs, nil)
+				result.Peer = timed(ctx, ofPeer, r.peer.URL, r.Runs)
 			}
 		}
 		r.say("%s", result.line())
@@ -56,8 +55,35 @@ func (r *run) askAll(ctx context.Context, set Set, rows int64) (*Report, error) 
 	return report, ctx.Err()
 }
 
+// turns is the forms of a question that one system is asked, one after another. It begins again after the last.
+type turns struct {
+	requests []Request
+	checks   []func([]byte) error // which may be nil
+	asked    int
+}
+
+func (r *run) turnsOf(q Question) (ofPail, ofPeer *turns) {
+	ofPail, ofPeer = new(turns), new(turns)
+	for _, form := range append([]Question{q}, q.Others...) {
+		if !r.Cached {
+			form.Pail = form.Pail.uncached()
+		}
+		ofPail.requests = append(ofPail.requests, form.Pail)
+		ofPail.checks = append(ofPail.checks, form.Check)
+		ofPeer.requests = append(ofPeer.requests, form.Peer)
+		ofPeer.checks = append(ofPeer.checks, nil)
+	}
+	return ofPail, ofPeer
+}
+
+func (t *turns) next() (Request, func([]byte) error) {
+	i := t.asked % len(t.requests)
+	t.asked++
+	return t.requests[i], t.checks[i]
+}
+
 // askCold asks a new node that has loaded what it keeps in memory.
-func (r *run) askCold(ctx context.Context, q Question) (Timing, error) {
+func (r *run) askCold(ctx context.Context, q *turns) (Timing, error) {
 	if err := r.cluster.Renew(ctx); err != nil {
 		return Timing{}, err
 	}
@@ -65,15 +91,15 @@ func (r *run) askCold(ctx context.Context, q Question) (Timing, error) {
 	return r.askPail(ctx, q, 0, 1)
 }
 
-func (r *run) askPail(ctx context.Context, q Question, untimed, runs int) (Timing, error) {
-	if t := timed(ctx, q.Pail, r.node.URL, untimed, q.Check); t.Refused != "" || t.Wrong != "" {
+func (r *run) askPail(ctx context.Context, q *turns, untimed, runs int) (Timing, error) {
+	if t := timed(ctx, q, r.node.URL, untimed); t.Refused != "" || t.Wrong != "" {
 		return t, nil
 	}
 	before, err := r.cluster.Store.Stats(ctx)
 	if err != nil {
 		return Timing{}, err
 	}
-	t := timed(ctx, q.Pail, r.node.URL, runs, q.Check)
+	t := timed(ctx, q, r.node.URL, runs)
 	after, err := r.cluster.Store.Stats(ctx)
 	t.BytesRead = (after.BytesRead - before.BytesRead) / int64(max(runs, 1))
 	t.Gets = (after.Requests.Get - before.Requests.Get) / int64(max(runs, 1))
@@ -81,17 +107,18 @@ func (r *run) askPail(ctx context.Context, q Question, untimed, runs int) (Timin
 }
 
 // timed returns the median of some runs. It stops at the first that is refused, or that fails a check which is not nil.
-func timed(ctx context.Context, request Request, base string, runs int, check func([]byte) error) (t Timing) {
+func timed(ctx context.Context, q *turns, base string, runs int) (t Timing) {
 	var times []time.Duration
 	var checked []byte
 	for range runs {
+		request, check := q.next()
 		began := time.Now()
 		body, err := request.send(ctx, base)
 		if err != nil {
 			return Timing{Refused: err.Error()}
 		}
 		times = append(times, time.Since(began))
-		if check != nil && (checked == nil || !bytes.Equal(body, checked)) {
+		if check != nil && (checked == nil || len(q.requests) > 1 || !bytes.Equal(body, checked)) {
 			if err := check(body); err != nil {
 				return Timing{Wrong: err.Error()}
 			}

@@ -36,6 +36,8 @@ type Question struct {
 	Pail, Peer Request
 	// Check judges the body of an answer of Pail's.
 	Check func(body []byte) error
+	// Others ask the same about other values. Each run then takes a new one, so that no cache has its answer.
+	Others []Question
 }
 
 // Peer says how to run the other database.

@@ -19,6 +19,7 @@ type Options struct {
 	Pail      string         `placeholder:"FILE" help:"The pail binary, if it is not beside this one."`
 	Peer      string         `placeholder:"FILE" type:"path" help:"The peer's binary, which interop/compare/install builds. Without it Pail runs alone."`
 	MemoryGiB int64          `name:"memory-gib" default:"8" help:"The node's memory."`
+	NodeArg   []string       `placeholder:"FLAG" sep:"none" help:"Give the node this flag too, as in --node-arg=--cache-dir=DIR. Repeatable."`
 	Profile   string         `default:"s3" help:"The stand-in's profile while questions are asked."`
 	Settle    time.Duration  `default:"80s" help:"How long Pail must have had nothing to merge before the first question. Its last merges wait for 75 s."`
 	Runs      int            `default:"3" help:"Timed runs of each question, after two to warm up. The median counts."`
@@ -72,7 +73,7 @@ func Measure(ctx context.Context, o Options, lab string, build func(end time.Tim
 	set := build(state.End)
 	r := run{Options: o, progress: progress}
 	r.cluster, err = launch.Start(ctx, launch.Config{
-		Pail: o.Pail, Lab: lab, Combined: 1, Memory: o.MemoryGiB << 30, StoreArgs: []string{"--dir", filepath.Join(o.Keep, "bucket")},
+		Pail: o.Pail, Lab: lab, Combined: 1, NodeArgs: r.NodeArg, Memory: o.MemoryGiB << 30, StoreArgs: []string{"--dir", filepath.Join(o.Keep, "bucket")},
 	})
 	if err != nil {
 		return nil, err

@@ -34,31 +34,31 @@ func byPod(lines []line, otlp bool) (pods [][]*line, count int) {
 	return pods, count
 }
 
-func asPush(lines []line, peerFields bool) dataset.Write {
+func (s Size) asPush(lines []line) dataset.Write {
 	pods, count := byPod(lines, false)
-	return dataset.Write{Rows: count, Pail: dataset.Request{Path: "/loki/api/v1/push", Header: protobuf, Body: push(pods, false)}, Peer: toPeer(pods, peerFields)}
+	return dataset.Write{Rows: count, Pail: dataset.Request{Path: "/loki/api/v1/push", Header: protobuf, Body: s.push(pods, false)}, Peer: s.toPeer(pods)}
 }
 
 // toPeer tells the peer each line's level, which Pail finds by itself.
-func toPeer(pods [][]*line, asFields bool) dataset.Request {
+func (s Size) toPeer(pods [][]*line) dataset.Request {
 	option := "disable_message_parsing=1"
-	if asFields {
+	if s.PeerFields {
 		option = "_msg_field=msg"
 	}
-	return dataset.Request{Path: "/insert/loki/api/v1/push?" + option, Header: protobuf, Body: push(pods, true)}
+	return dataset.Request{Path: "/insert/loki/api/v1/push?" + option, Header: protobuf, Body: s.push(pods, true)}
 }
 
 func appendField[T string | []byte](message []byte, number protowire.Number, value T) []byte {
 	return append(protowire.AppendVarint(protowire.AppendTag(message, number, protowire.BytesType), uint64(len(value))), value...)
 }
 
-func push(pods [][]*line, withMetadata bool) []byte {
+func (s Size) push(pods [][]*line, withMetadata bool) []byte {
 	var request, stream, entry []byte
 	for _, lines := range pods {
-		s := lines[0].service
-		stream = appendField(stream[:0], 1, fmt.Sprintf(`{namespace=%q, pod=%q, service_name=%q}`, s.namespace, lines[0].pod, s.name))
-		if s.otlp {
-			stream = appendField(stream[:0], 1, fmt.Sprintf(`{k8s_pod_name=%q, service_name=%q}`, lines[0].pod, s.name))
+		from := lines[0].service
+		stream = appendField(stream[:0], 1, fmt.Sprintf(`{namespace=%q, pod=%q, service_name=%q}`, from.namespace, lines[0].pod, from.name))
+		if from.otlp {
+			stream = appendField(stream[:0], 1, fmt.Sprintf(`{k8s_pod_name=%q, service_name=%q}`, lines[0].pod, from.name))
 		}
 		for _, l := range lines {
 			at := protowire.AppendVarint([]byte{1 << 3}, uint64(l.time/1e9))
@@ -68,6 +68,9 @@ func push(pods [][]*line, withMetadata bool) []byte {
 				entry = appendField(entry, 3, appendField(appendField(nil, 1, "detected_level"), 2, l.level))
 				entry = appendField(entry, 3, appendField(appendField(nil, 1, "order_id"), 2, l.order))
 			}
+			if s.OwnLevels {
+				entry = appendField(entry, 3, appendField(appendField(nil, 1, "level"), 2, l.level))
+			}
 			stream = appendField(stream, 2, entry)
 		}
 		request = appendField(request, 1, stream)
@@ -75,7 +78,7 @@ func push(pods [][]*line, withMetadata bool) []byte {
 	return s2.EncodeSnappy(nil, request)
 }
 
-func asExport(lines []line, peerFields bool) dataset.Write {
+func (s Size) asExport(lines []line) dataset.Write {
 	pods, count := byPod(lines, true)
 	export := plog.NewLogs()
 	for _, lines := range pods {
@@ -88,11 +91,14 @@ func asExport(lines []line, peerFields bool) dataset.Write {
 			record.SetTimestamp(pcommon.Timestamp(l.time))
 			record.Body().SetStr(l.text)
 			record.Attributes().PutStr("order.id", l.order)
+			if s.OwnLevels {
+				record.Attributes().PutStr("level", l.level)
+			}
 			if l.level != "unknown" {
 				record.SetSeverityText(l.level)
 			}
 		}
 	}
 	body, _ := new(plog.ProtoMarshaler).MarshalLogs(export) // which never fails
-	return dataset.Write{Rows: count, Pail: dataset.Request{Path: "/v1/logs", Header: protobuf, Body: body}, Peer: toPeer(pods, peerFields)}
+	return dataset.Write{Rows: count, Pail: dataset.Request{Path: "/v1/logs", Header: protobuf, Body: body}, Peer: s.toPeer(pods)}
 }

@@ -76,17 +76,29 @@ func serviceOf(l *line) string { return l.service.name }
 func statusOf(l *line) string  { return strconv.Itoa(l.status) }
 func isRequest(l *line) bool   { return l.status != 0 }
 
-// needle returns a line from the middle of the week.
-func (g *generator) needle(wanted func(line) bool) line {
-	lines := g.slot(g.slots() / 3)
-	return lines[slices.IndexFunc(lines, wanted)]
+// needleForms is how many values each kind of needle is asked about, before the first comes again.
+const needleForms = 12
+
+// needles asks about the lines of one slot. Form 0 is a third into the week, and the others are spread over all of it.
+func (g *generator) needles(form int) []*question {
+	lines := g.slot((g.slots()/3 + form*5*g.slots()/needleForms) % g.slots())
+	needle := func(wanted func(line) bool) line { return lines[slices.IndexFunc(lines, wanted)] }
+	inJSON := g.services[0].selected()
+	hex := needle(func(l line) bool { return l.service == g.services[0] && l.id != "" && l.user != "" })
+	uuid := needle(func(l line) bool { return l.service.format == asProse && l.id != "" && l.user != "" })
+	order := needle(func(l line) bool { return l.order != "" }).order
+	return []*question{
+		g.withValue("request_id", hex.id).search("needle", "a hex id, 7 d", week, 100),
+		g.withValue("request_id", uuid.id).search("needle", "a UUID, 7 d", week, 100),
+		g.withValue("client", uuid.address).search("needle", "an address, 7 d", week, 100),
+		everything.and(`| order_id="`+order+`"`, `order_id:="`+order+`"`, func(l *line) bool { return l.order == order }).search("needle", "an attribute, 7 d", week, 100),
+		inJSON.and(`| json | request_id="`+hex.id+`"`, g.unpack("request_id", "request_id:="+hex.id),
+			func(l *line) bool { return l.id == hex.id }).search("needle", "a JSON field, 7 d", week, 100),
+	}
 }
 
 func (g *generator) searches() []*question {
 	inJSON, inLogfmt, quiet := g.services[0].selected(), g.services[1].selected(), g.services[102].selected()
-	hex := g.needle(func(l line) bool { return l.service == g.services[0] && l.id != "" && l.user != "" })
-	uuid := g.needle(func(l line) bool { return l.service.format == asProse && l.id != "" && l.user != "" })
-	order := g.needle(func(l line) bool { return l.order != "" }).order
 	team := selection{`{namespace="team-3"}`, `{namespace="team-3"}`, func(l *line) bool { return l.service.namespace == "team-3" && !l.service.otlp }}
 	slow := regexp.MustCompile(`status=5\d\d duration_ms=\d{3}`)
 	return []*question{
@@ -94,13 +106,6 @@ func (g *generator) searches() []*question {
 		quiet.search("browse", "a quiet service, 7 d", week, 1000),
 		team.search("browse", "a namespace, 24 h", day, 1000),
 		everything.and(`| detected_level="error"`, "detected_level:=error", func(l *line) bool { return l.level == "error" }).search("browse", "all errors, 24 h", day, 1000),
-
-		g.withValue("request_id", hex.id).search("needle", "a hex id, 7 d", week, 100),
-		g.withValue("request_id", uuid.id).search("needle", "a UUID, 7 d", week, 100),
-		g.withValue("client", uuid.address).search("needle", "an address, 7 d", week, 100),
-		everything.and(`| order_id="`+order+`"`, `order_id:="`+order+`"`, func(l *line) bool { return l.order == order }).search("needle", "an attribute, 7 d", week, 100),
-		inJSON.and(`| json | request_id="`+hex.id+`"`, g.unpack("request_id", "request_id:="+hex.id),
-			func(l *line) bool { return l.id == hex.id }).search("needle", "a JSON field, 7 d", week, 100),
 
 		inLogfmt.with("connection refused").search("text", "a common phrase, 24 h", day, 1000),
 		everything.with("OutOfMemoryError").search("text", "a rare word, 7 d", week, 1000),
@@ -118,11 +123,15 @@ func (g *generator) searches() []*question {
 
 func (g *generator) counts() []*question {
 	asGrafana := func(s selection) selection { return s.and("| drop __error__", "", everything.keep) }
+	level := "detected_level"
+	if g.OwnLevels {
+		level = "level"
+	}
 	return []*question{
-		asGrafana(everything).count("volume", "by level, 1 h", time.Hour, time.Minute, "detected_level", levelOf),
-		asGrafana(everything).count("volume", "by level, 24 h", day, time.Minute, "detected_level", levelOf),
-		asGrafana(everything).count("volume", "by level, 7 d", week, time.Hour, "detected_level", levelOf),
-		asGrafana(g.services[0].selected()).count("volume", "of one service, 7 d", week, 10*time.Minute, "detected_level", levelOf),
+		asGrafana(everything).count("volume", "by level, 1 h", time.Hour, time.Minute, level, levelOf),
+		asGrafana(everything).count("volume", "by level, 24 h", day, time.Minute, level, levelOf),
+		asGrafana(everything).count("volume", "by level, 7 d", week, time.Hour, level, levelOf),
+		asGrafana(g.services[0].selected()).count("volume", "of one service, 7 d", week, 10*time.Minute, level, levelOf),
 		everything.count("volume", "by service, 24 h", day, time.Hour, "service_name", serviceOf),
 		everything.measure("volume", "bytes by service, 24 h", question{
 			logQL: "sum by (service_name) (bytes_over_time(%s [24h]))", logsQL: "| stats by (service_name) sum_len(_msg)",
@@ -149,6 +158,13 @@ func (g *generator) analyses() []*question {
 			logQL: "quantile_over_time(0.99, %s [1h]) by ()", logsQL: "| stats by (_time:1h) quantile(0.99, duration_ms)",
 			span: day, step: time.Hour, value: duration, reduce: quantile(0.99),
 		}),
+		inJSON.and("| json | unwrap duration_ms", g.unpack("duration_ms", ""), isRequest).measure("analyse", "hourly p99 of JSON, 7 d", question{
+			logQL: "quantile_over_time(0.99, %s [1h]) by ()", logsQL: "| stats by (_time:1h) quantile(0.99, duration_ms)",
+			span: week, step: time.Hour, value: duration, reduce: quantile(0.99),
+		}),
+		inJSON.and(`| json | client != ""`, g.unpack("client", "client:*"), isRequest).measure("analyse", "top addresses, 24 h", question{
+			logQL: "topk(10, sum by (client) (count_over_time(%s [24h])))", logsQL: "| top 10 by (client)", span: day, by: func(l *line) string { return l.address }, top: 10,
+		}),
 		allJSON.and("| json | unwrap duration_ms", g.unpack("duration_ms", ""), isRequest).measure("analyse", "p99 of all JSON, 7 d", question{
 			logQL: "quantile_over_time(0.99, %s [7d]) by ()", logsQL: "| stats quantile(0.99, duration_ms)", span: week, value: duration, reduce: quantile(0.99),
 		}),
@@ -159,7 +175,10 @@ func (g *generator) analyses() []*question {
 }
 
 func (g *generator) questions() (asked []dataset.Question) {
-	all := slices.Concat(g.searches(), g.counts(), g.analyses())
+	all := slices.Concat(g.needles(0), g.searches(), g.counts(), g.analyses())
+	for form := 1; form < needleForms; form++ {
+		all = append(all, g.needles(form)...)
+	}
 	evaluate := sync.OnceFunc(func() {
 		for n := range g.slots() {
 			lines := g.slot(n)
@@ -172,10 +191,15 @@ func (g *generator) questions() (asked []dataset.Question) {
 	})
 	for _, q := range all {
 		q.points = map[point][]float64{}
-		asked = append(asked, dataset.Question{Name: q.name, Kind: q.kind, Pail: q.ofPail(g.end), Peer: q.ofPeer(g.end), Check: func(body []byte) error {
+		form := dataset.Question{Name: q.name, Kind: q.kind, Pail: q.ofPail(g.end), Peer: q.ofPeer(g.end), Check: func(body []byte) error {
 			evaluate()
 			return q.check(body)
-		}})
+		}}
+		if first := slices.IndexFunc(asked, func(a dataset.Question) bool { return a.Name == q.name }); first >= 0 {
+			asked[first].Others = append(asked[first].Others, form)
+		} else {
+			asked = append(asked, form)
+		}
 	}
 	return asked
 }

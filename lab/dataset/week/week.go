@@ -19,6 +19,7 @@ type Size struct {
 	Seed  uint64 `default:"1" help:"Decides every line."`
 	// The peer then stores no line of JSON, only its fields.
 	PeerFields bool `help:"Have the peer take JSON apart as it comes, as its users would."`
+	OwnLevels  bool `help:"Send each line's level as structured metadata too, and count by that."`
 }
 
 const (
@@ -112,16 +113,16 @@ func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(fr
 
 func (g *generator) writes(yield func(func() dataset.Write) bool) {
 	send := func(n int, isRetry bool) bool {
-		encode := func(as func([]line, bool) dataset.Write) func() dataset.Write {
+		encode := func(as func([]line) dataset.Write) func() dataset.Write {
 			return func() dataset.Write {
-				w := as(g.slot(n), g.PeerFields)
+				w := as(g.slot(n))
 				if isRetry { // which the peer would count twice
 					return dataset.Write{Pail: w.Pail}
 				}
 				return w
 			}
 		}
-		return yield(encode(asPush)) && yield(encode(asExport))
+		return yield(encode(g.asPush)) && yield(encode(g.asExport))
 	}
 	g.sendings(send)
 }
