@@ -119,3 +119,58 @@ func TestAVolumeReadsUnderTwoBytesALine(t *testing.T) {
 		require.NoError(t, s.Merge(t.Context(), func(string) int64 { return math.MinInt64 }))
 	}
 }
+
+// withOwnNames has metadata of two values, of some, and of too many to be listed.
+func withOwnNames(random *rand.Rand, at int64, text string, zones int) line {
+	l := line{service([]string{"a", "b"}[random.IntN(2)]), map[string]string{"detected_level": []string{"info", "error"}[random.IntN(2)]}, at, text}
+	l.metadata["grade"] = l.metadata["detected_level"] + "!"
+	l.metadata["visit"] = fmt.Sprint("v", random.IntN(200))
+	if zone := random.IntN(zones); zone > 0 {
+		l.metadata["zone"] = fmt.Sprint("z", zone)
+	}
+	return l
+}
+
+func TestCountsByAnyNameAgreeWithTheLines(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 35))
+		s := newQueried(t)
+		var lines []line
+		for range 8 {
+			first, zones := len(lines), 1+random.IntN(24)
+			for range 1 + random.IntN(120) {
+				lines = append(lines, withOwnNames(random, epoch+1+random.Int64N(100e9), fmt.Sprint(len(lines)), zones))
+			}
+			for range 1 + random.IntN(5)/4 {
+				s.push("", lines[first:]...)
+				s.age(random)
+			}
+			for _, by := range []string{"grade", "zone", "visit", "absent"} {
+				v := volume{by, []string{"", "error"}[random.IntN(2)], epoch + 10e9, 10e9, 10e9}
+				require.Equal(t, v.of(lines), v.ask(s), "seed %d, %+v", seed, v)
+			}
+		}
+	}
+}
+
+func TestAVolumeByASendersOwnNameReadsUnderTwoBytesALine(t *testing.T) {
+	s, random := newQueried(t), rand.New(rand.NewPCG(1, 2))
+	var lines []line
+	for push := range int64(40) {
+		for range 1000 {
+			lines = append(lines, withOwnNames(random, epoch+1+push*1000e9+random.Int64N(1000e9), "x", 3))
+		}
+		s.push("", lines[len(lines)-1000:]...)
+	}
+	require.NoError(t, s.Flush(t.Context()))
+	s.Trim()
+	for _, by := range []string{"grade", "zone"} {
+		v := volume{by, "", epoch, 10_000e9, 10_000e9}
+		require.Equal(t, v.of(lines), v.ask(s))
+	}
+	var read int64
+	for _, b := range s.Blocks() {
+		read += b.(*signaltest.Block).BytesRead.Load()
+	}
+	require.Less(t, read, int64(2*len(lines)))
+}

@@ -3,7 +3,6 @@ package block
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"sort"
@@ -12,7 +11,6 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
-	"pail/internal/columns"
 	"pail/internal/logs/derive"
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/pipeline"
@@ -20,93 +18,35 @@ import (
 	"pail/internal/signal/pack"
 )
 
-// Beside its filters, a row group lists the second of each row, by run and level. That takes about a byte a row, and far less in a busy
+// Beside its filters, a row group lists the second of each row, by run and kind. That takes about a byte a row, and far less in a busy
 // stream. It answers the volume above a search, and shows that two runs which overlap have no row in common, without their ids and times.
 //
+// The rows of one kind have the same values for the listed names: the derived level, and every other name of metadata that still leaves
+// the row group few kinds. So a sender's own level, which adds none, is listed, and an id is not.
+//
 // A second here begins a nanosecond after a whole one, as a window does. The lists are compressed together, and each has
-// the first row of its run, its level, and the steps from one row's second to the next, in order.
+// the first row of its run, its kind, and the steps from one row's second to the next, in order.
 const (
 	second          = int64(time.Second)
 	levelColumn     = firstMetadata + 3
-	maxLevels       = 32 // in a run
+	maxListedKinds  = 32
 	maxNamesBytes   = 4 << 10
 	maxSecondsBytes = 1 << 20
+	// hasKinds begins the lists. Those of format 4 begin with a smaller number, and have a level in place of a kind.
+	hasKinds = maxNamesBytes + 1
 )
-
-// secondsWriter makes the lists of one row group after another.
-type secondsWriter struct {
-	plain   wire.Writer
-	levels  [][]byte
-	byLevel [maxLevels][]int64
-	steps   []byte
-}
-
-// encode returns nothing for a row group whose levels or names would make it large.
-func (w *secondsWriter) encode(full *openGroup) []byte {
-	w.plain.B = w.plain.B[:0]
-	w.plain.Count(full.sharedNames.Len())
-	for i := range full.sharedNames.Len() {
-		w.plain.Bytes(full.sharedNames.At(i))
-	}
-	if len(w.plain.B) > maxNamesBytes {
-		return nil
-	}
-	streams := full.vectors[streamColumn].Index
-	for first := 0; first < len(streams); {
-		end, _ := slices.BinarySearch(streams, streams[first]+1)
-		if !w.addRun(full.vectors, first, end) || len(w.plain.B) > maxSecondsBytes {
-			return nil
-		}
-		first = end
-	}
-	return pack.Compress(nil, w.plain.B)
-}
-
-func (w *secondsWriter) addRun(vectors []columns.Vector, first, end int) (ok bool) {
-	w.levels = w.levels[:0]
-	levels := &vectors[levelColumn]
-	for row := first; row < end; row++ {
-		var level []byte
-		if at, next := levels.Row(row); at < next {
-			level = levels.Strings.At(at)
-		}
-		n := 0
-		for n < len(w.levels) && string(w.levels[n]) != string(level) {
-			n++
-		}
-		if n == maxLevels {
-			return false
-		}
-		if n == len(w.levels) {
-			w.levels = append(w.levels, level)
-			w.byLevel[n] = w.byLevel[n][:0]
-		}
-		w.byLevel[n] = append(w.byLevel[n], (vectors[timeColumn].Ints[row]-1)/second)
-	}
-	for n, level := range w.levels {
-		slices.Sort(w.byLevel[n])
-		w.steps = w.steps[:0]
-		last := int64(0)
-		for _, s := range w.byLevel[n] {
-			w.steps = binary.AppendUvarint(w.steps, uint64(s-last))
-			last = s
-		}
-		w.plain.Uint(uint64(first))
-		w.plain.Bytes(level)
-		w.plain.Bytes(w.steps)
-	}
-	return true
-}
 
 // seconds is the lists of one row group. It may have none.
 type seconds struct {
 	shared []string // the names of its shared metadata
+	listed []string
 	lists  []secondsList
 }
 
 type secondsList struct {
-	first        int
-	level, steps []byte
+	first int
+	kind  []logql.Pair
+	steps []byte
 }
 
 func decodeSeconds(stored []byte) (s seconds, err error) {
@@ -115,14 +55,49 @@ func decodeSeconds(stored []byte) (s seconds, err error) {
 	}
 	plain, err := pack.Decompress(nil, stored, maxSecondsBytes)
 	r := wire.NewReader(plain)
-	s.shared = r.Texts()
-	for len(r.B) > 0 {
-		s.lists = append(s.lists, secondsList{int(r.Uint()), r.Bytes(), r.Bytes()})
+	if r.Uint() == hasKinds {
+		s.read(r)
+	} else {
+		r = wire.NewReader(plain)
+		s.readLevels(r)
 	}
 	if err := cmp.Or(err, r.Err()); err != nil {
 		return s, refusal.Damaged.Errorf("decode the seconds of a log block: %w", err)
 	}
 	return s, nil
+}
+
+func (s *seconds) read(r *wire.Reader) {
+	s.shared = r.Texts()
+	names := wire.ReadList(r, (*wire.Reader).Bytes)
+	for _, name := range names {
+		s.listed = append(s.listed, string(name))
+	}
+	kinds := make([][]logql.Pair, min(r.Uint(), maxListedKinds))
+	for i := range kinds {
+		for _, name := range names {
+			kinds[i] = append(kinds[i], logql.Pair{Name: name, Value: r.Bytes()})
+		}
+	}
+	for len(r.B) > 0 {
+		first, kind := r.Uint(), r.Uint()
+		if kind >= uint64(len(kinds)) {
+			r.Fail()
+			return
+		}
+		s.lists = append(s.lists, secondsList{int(first), kinds[kind], r.Bytes()})
+	}
+}
+
+var levelName = []byte(derive.LevelName)
+
+// readLevels reads the lists of format 4.
+func (s *seconds) readLevels(r *wire.Reader) {
+	s.shared = r.Texts()
+	s.listed = []string{derive.LevelName}
+	for len(r.B) > 0 {
+		s.lists = append(s.lists, secondsList{int(r.Uint()), []logql.Pair{{Name: levelName, Value: r.Bytes()}}, r.Bytes()})
+	}
 }
 
 func (s *seconds) of(r *run) []secondsList {
@@ -197,10 +172,10 @@ func timesNear(lists []secondsList, r *run) (times []int64) {
 	return times
 }
 
-// countsSeconds reports whether q needs no more of a run's rows than their seconds and levels, shared metadata aside.
+// countsSeconds reports whether q needs no more of a run's rows than their seconds and some names, which its lists may have.
 func (f *File) countsSeconds(q *Query, r selected) bool {
 	needsMore := func(name string) bool {
-		return pipeline.MayBeRenamed(name) || name != derive.LevelName && !r.stream.labels.Has(name) && f.mayOwn(r, name)
+		return pipeline.MayBeRenamed(name) || f.columnOf(name) < 0 && !r.stream.labels.Has(name) && f.mayOwn(r, name)
 	}
 	return q.WholeSeconds && f.hasSeconds() && len(r.matchers) == 0 && !q.needsInstance(r.stream) && !slices.ContainsFunc(q.Metadata, needsMore)
 }
@@ -230,7 +205,10 @@ func (c *comparison) takeSeconds(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(s.shared, func(name string) bool { return c.query.Needs(name) && !r.stream.labels.Has(name) }) {
+		isUnlisted := func(name string) bool {
+			return !r.stream.labels.Has(name) && (slices.Contains(s.shared, name) || c.file.mayOwn(r.selected, name) && !slices.Contains(s.listed, name))
+		}
+		if !slices.ContainsFunc(c.query.Metadata, isUnlisted) {
 			r.seconds = s.of(r.run)
 			r.known = len(r.seconds) > 0
 		}
@@ -238,13 +216,10 @@ func (c *comparison) takeSeconds(ctx context.Context) error {
 	return nil
 }
 
-var levelName = []byte(derive.LevelName)
-
 func (d *Decoder) handOverSeconds(r *fetchedRun, to Receiver) error {
 	for _, l := range r.seconds {
 		d.batch.Times = l.appendTimes(d.batch.Times[:0])
-		d.kindPairs = append(d.kindPairs[:0], logql.Pair{Name: levelName, Value: l.level})
-		if err := to.Single(&logql.Batch{Stream: r.stream.labels, Shared: d.kindPairs, Times: d.batch.Times, Sorted: true}); err != nil {
+		if err := to.Single(&logql.Batch{Stream: r.stream.labels, Shared: l.kind, Times: d.batch.Times, Sorted: true}); err != nil {
 			return err
 		}
 	}

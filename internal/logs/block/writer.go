@@ -250,7 +250,7 @@ func (b *buffers) encode(ctx context.Context, e *columns.Encoder, level pack.Lev
 	shared.Data = append(shared.Data, full.shared.Data...)
 	shared.Offsets = append(shared.Offsets, full.shared.Offsets...)
 	full.shared.Reset()
-	seconds := b.seconds.encode(full) // while the rows are nearly in order
+	seconds := b.seconds.encode(full, all) // while the rows are nearly in order
 	if full.traits&shipped != 0 && !b.twins.any(full.vectors) {
 		full.traits |= single
 	}
