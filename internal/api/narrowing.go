@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -98,11 +99,10 @@ func parsePolicy(values []string, budget *regex.Budget) (map[string]signal.Union
 			continue
 		}
 		tenant, encoded, found := strings.Cut(entry, ":")
-		text, err := url.PathUnescape(encoded)
-		if !found || err != nil || access.CheckName("", tenant) != nil {
+		if _, err := url.PathUnescape(encoded); !found || err != nil || access.CheckName("", tenant) != nil {
 			return nil, refusal.Invalid.Errorf("the header %s has %.200q: give TENANT:SELECTOR, and percent-encode the selector and its commas", HeaderLabelPolicy, entry)
 		}
-		selector, err := signal.ParseSelector(text, budget)
+		selector, err := decodeSelector(encoded, budget)
 		if err != nil {
 			return nil, refusal.Of(err).Errorf("the header %s is wrong: %w", HeaderLabelPolicy, err)
 		}
@@ -112,6 +112,27 @@ func parsePolicy(values []string, budget *regex.Budget) (map[string]signal.Union
 		return nil, refusal.Invalid.Errorf("the header %s has no entry: give TENANT:SELECTOR", HeaderLabelPolicy)
 	}
 	return byTenant, nil
+}
+
+// decodeSelector takes well-formed percent-encoding. Some encoders write a space as a plus, and others leave a plus as it is.
+// The wrong reading could show more rows, so a selector that has two is refused.
+func decodeSelector(encoded string, budget *regex.Budget) (signal.Selector, error) {
+	asPath, _ := url.PathUnescape(encoded)
+	asForm, _ := url.QueryUnescape(encoded)
+	selector, err := signal.ParseSelector(asForm, budget)
+	if asPath == asForm {
+		return selector, err
+	}
+	other, otherErr := signal.ParseSelector(asPath, budget)
+	switch {
+	case refusal.Of(otherErr) == refusal.Invalid:
+		return selector, err
+	case refusal.Of(err) == refusal.Invalid:
+		return other, otherErr
+	case err == nil && otherErr == nil:
+		return nil, refusal.Invalid.Errorf("a + in %.200q could be a space: write %%2B or %%20", encoded)
+	}
+	return nil, cmp.Or(otherErr, err)
 }
 
 // Reauthorize is for a route that streams. It fails once r's credential no longer allows just what q reads.

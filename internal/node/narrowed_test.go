@@ -69,7 +69,7 @@ func bearer(name string) http.Header {
 func (c *reader) on(r *rig) *rig {
 	r.tenant, r.header = c.tenants, bearer(c.name)
 	for pair := range slices.Chunk(c.policy, 2) {
-		r.header.Add(api.HeaderLabelPolicy, pair[0]+":"+url.PathEscape(pair[1]))
+		r.header.Add(api.HeaderLabelPolicy, pair[0]+":"+url.QueryEscape(pair[1]))
 	}
 	return r
 }

@@ -1,0 +1,49 @@
+package traces
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"pail/internal/signal"
+	"pail/internal/signal/signaltest"
+)
+
+func TestASelectorSeesAResourceUnderTheNamesOfLogsAndMetrics(t *testing.T) {
+	for _, c := range []struct {
+		resource map[string]any
+		labels   map[string]string
+	}{
+		{nil, map[string]string{"service_name": "unknown_service", "job": "", "team": ""}},
+		{map[string]any{"job": "batch", "instance": "a:1"}, map[string]string{"job": "batch", "instance": "a:1"}},
+		{
+			map[string]any{"service.name": "cart", "service.namespace": "shop", "service.instance.id": "7", "k8s.namespace.name": "prod", "shard": 3, "a.b": "x", "a_b": "y"},
+			map[string]string{
+				"service_name": "cart", "service.name": "cart", "job": "shop/cart", "instance": "7", "k8s_namespace_name": "prod", "k8s.namespace.name": "prod",
+				"shard": "3", "a_b": "x;y", "a.b": "x", "of_span": "",
+			},
+		},
+	} {
+		sent := ptrace.NewTraces()
+		resource := sent.ResourceSpans().AppendEmpty()
+		require.NoError(t, resource.Resource().Attributes().FromRaw(c.resource))
+		span := resource.ScopeSpans().AppendEmpty().Spans().AppendEmpty()
+		span.SetTraceID([16]byte{1})
+		span.SetSpanID([8]byte{1})
+		span.SetStartTimestamp(1.7e18)
+		span.Attributes().PutStr("of_span", "yes")
+		body, err := new(ptrace.ProtoMarshaler).MarshalTraces(sent)
+		require.NoError(t, err)
+		w, err := DecodeOTLP(signal.Source{Tenant: "acme", Hasher: signaltest.Hasher}, body)
+		require.NoError(t, err)
+		found := map[string]string{}
+		require.NoError(t, new(chunk).eachSpan(w.Chunks[0].Data, func(s *Span) {
+			for name := range c.labels {
+				found[name] = s.label(name)
+			}
+		}))
+		assert.Equal(t, c.labels, found)
+	}
+}
