@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/labels"
@@ -46,7 +47,7 @@ var (
 	errExemplar  = fmt.Errorf("an exemplar's labels are not UTF-8 or pass the limit of %d characters", exemplar.ExemplarMaxLabelSetLength)
 
 	builders = sync.Pool{New: func() any {
-		return &Builder{symbols: symbols{byHash: map[uint64]uint32{}}, byKey: map[sectionKey]int{}}
+		return &Builder{byKey: map[sectionKey]int{}}
 	}}
 )
 
@@ -62,7 +63,10 @@ type Builder struct {
 	place     sectionKey // and where it goes
 	problem   error      // why the current series is invalid
 	service   keys.Range
-	blob      []byte
+	// firstPiece is that of the service's first key, and cuts are those among its keys.
+	firstPiece int
+	cuts       keys.Cuts
+	blob       []byte
 	origin
 
 	sections []section
@@ -74,7 +78,9 @@ type Builder struct {
 	values   []byte
 	// described holds the metadata already added: job, name, help, type and unit.
 	described map[[5]uint32]struct{}
-	stale     staleHistograms
+	// seen holds a hash of the value of each sample of an OTLP request.
+	seen  map[sampleKey]uint64
+	stale staleHistograms
 	// fingerprints is how many of the points are those. No sender sent them, so they count towards none of its limits on rows.
 	fingerprints int
 	// minTime and maxTime enclose the points that are no metadata.
@@ -120,13 +126,25 @@ func NewBuilder(src signal.Source) *Builder {
 	b.reset()
 	clear(b.described)
 	clear(b.byKey)
+	clear(b.seen)
 	*b = Builder{
 		src: src, seed: src.Hasher.Seed(src.Tenant), symbols: b.symbols, labels: b.labels[:0], blob: b.blob,
-		entries: b.entries[:0], pairs: b.pairs[:0], points: b.points[:0], values: b.values[:0], described: b.described, scratch: b.scratch,
-		sections: b.sections[:0], byKey: b.byKey, place: sectionKey{job: absent}, service: src.Hasher.Service(src.Tenant, ""),
+		entries: b.entries[:0], pairs: b.pairs[:0], points: b.points[:0], values: b.values[:0], described: b.described, seen: b.seen, scratch: b.scratch,
+		sections: b.sections[:0], byKey: b.byKey, place: sectionKey{job: absent},
 		origin: origin{sender: absent}, minTime: math.MaxInt64, maxTime: math.MinInt64,
 	}
+	b.enterService(nil)
 	return b
+}
+
+func (b *Builder) enterService(job []byte) {
+	b.service = b.src.Hasher.Service(b.src.Tenant, string(job))
+	b.firstPiece = b.src.Cuts.Piece(b.service.Lo)
+	end := b.firstPiece
+	for end < len(b.src.Cuts) && b.src.Cuts[end] <= b.service.Hi {
+		end++
+	}
+	b.cuts = b.src.Cuts[b.firstPiece:end]
 }
 
 // full reports whether the request has passed a limit, so that the rest need not be read.
@@ -139,12 +157,18 @@ func (b *Builder) rows() int { return len(b.points) - b.fingerprints }
 
 // pay charges for what the Builder has grown by, and for as much again, since a slice grows by being copied.
 func (b *Builder) pay() {
-	const pointBytes, entryBytes, symbolBytes, sectionBytes, step = 16, 32, 56, 96, 256 << 10
+	const pointBytes, entryBytes, symbolBytes, sectionBytes, step = 16, 32, 96, 96, 256 << 10
 	size := b.besides + len(b.text) + len(b.values) + 4*len(b.pairs) +
 		pointBytes*len(b.points) + entryBytes*len(b.entries) + symbolBytes*len(b.all) + sectionBytes*len(b.sections)
 	if size > b.paid+step && b.refused == nil {
 		b.refused, b.paid = b.src.Charge(2*(size-b.paid)), size
 	}
+}
+
+// textSymbol is symbol for strings.
+func (b *Builder) textSymbol(name, value string) uint32 {
+	borrow := func(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }
+	return b.symbol(borrow(name), borrow(value))
 }
 
 func (b *Builder) symbol(name, value []byte) uint32 {
@@ -164,7 +188,7 @@ func (b *Builder) Series(set labels.Labels) { b.seriesWith(set) }
 
 func (b *Builder) seriesWith(set labels.Labels, more ...labels.Label) {
 	b.labels = b.labels[:0]
-	add := func(l labels.Label) { b.labels = append(b.labels, b.symbol([]byte(l.Name), []byte(l.Value))) }
+	add := func(l labels.Label) { b.labels = append(b.labels, b.textSymbol(l.Name, l.Value)) }
 	set.Range(add)
 	for _, l := range more {
 		add(l)
@@ -188,12 +212,18 @@ func (b *Builder) identify() error {
 	var sum uint64
 	size := 0 // of the set, but for a brace
 	source := b.sender
+	b.pairs = slices.Grow(b.pairs, len(b.labels)+1)
+	pairs, count := b.pairs[len(b.pairs):cap(b.pairs)], 0
 	for _, n := range b.labels {
-		switch s := &b.all[n]; s.role {
-		case plainLabel:
+		s := &b.all[n]
+		if s.role == plainLabel {
 			sum += s.hash
 			size += s.pair.len() + 1
-			b.pairs = append(b.pairs, n)
+			pairs[count] = n
+			count++
+			continue
+		}
+		switch s.role {
 		case nameLabel:
 			place.name = n
 		case jobLabel:
@@ -201,18 +231,21 @@ func (b *Builder) identify() error {
 		case replicaLabel:
 			source = b.withReplica(source, n)
 		case invalidLabel:
-			b.expanded += size
+			b.expanded += min(size, maxSetBytes)
 			return errLabel
 		}
-		if size > maxLabelBytes {
-			b.expanded += size
-			return errLabelsMax
-		}
+	}
+	if size > maxLabelBytes {
+		b.expanded += min(size, maxSetBytes)
+		return errLabelsMax
 	}
 	if source != absent {
-		b.pairs = slices.Insert(b.pairs, int(e.pairs.start), source)
+		copy(pairs[1:], pairs[:count])
+		pairs[0] = source
+		count++
 		size += b.all[source].pair.len() + 1
 	}
+	b.pairs = b.pairs[:len(b.pairs)+count]
 	size = max(size, 1)
 	b.expanded += size
 	if size > maxSetBytes || len(b.pairs)-int(e.pairs.start) > maxLabels {
@@ -220,13 +253,13 @@ func (b *Builder) identify() error {
 	}
 	b.stored += size + len(b.valueOf(place.name)) + len(b.valueOf(place.job))
 	if place.job != b.place.job {
-		b.service = b.src.Hasher.Service(b.src.Tenant, string(b.valueOf(place.job)))
+		b.enterService(b.valueOf(place.job))
 	}
 	e.pairs.end = uint32(len(b.pairs))
 	b.currentSource = source
 	b.currentID = series.IDOfSum(sum, b.seed)
 	e.key = series.Key(b.service, b.currentID)
-	place.piece = uint32(b.src.Cuts.Piece(e.key))
+	place.piece = uint32(b.firstPiece + b.cuts.Piece(e.key))
 	b.current, b.place = e, place
 	return nil
 }
@@ -285,14 +318,27 @@ func (b *Builder) add(stream series.Stream, t int64, start int) {
 
 // link adds an entry to the section of the current series.
 func (b *Builder) link(e uint32) {
-	if len(b.sections) == 0 || b.sections[b.last].sectionKey != b.place {
-		var known bool
-		if b.last, known = b.byKey[b.place]; !known {
-			b.last, b.byKey[b.place] = len(b.sections), len(b.sections)
-			b.sections = append(b.sections, section{sectionKey: b.place, first: e, last: e})
-			return
+	if !b.isAt(b.last) {
+		likely := new(uint32)
+		if b.place.name != absent {
+			likely = &b.all[b.place.name].section
+		}
+		if b.last = int(*likely); !b.isAt(b.last) {
+			var known bool
+			if b.last, known = b.byKey[b.place]; !known {
+				b.last, b.byKey[b.place] = len(b.sections), len(b.sections)
+				b.sections = append(b.sections, section{sectionKey: b.place, first: e, last: e})
+			}
+			if *likely = uint32(b.last); !known {
+				return
+			}
 		}
 	}
 	s := &b.sections[b.last]
 	b.entries[s.last].next, s.last = e, e
+}
+
+// isAt reports whether the current series goes to some section.
+func (b *Builder) isAt(section int) bool {
+	return section < len(b.sections) && b.sections[section].sectionKey == b.place
 }

@@ -15,17 +15,26 @@ var errNoTimestamp = errors.New("a row has no timestamp, or the time 0: send Uni
 type clock struct {
 	fromZero    bool // another of its times is before 1971
 	refusedZero bool
+	passed      int64 // the last time that it let pass, unless that was 0
 }
 
 func (c *clock) check(t int64) error {
+	if t == c.passed && t != 0 {
+		return nil
+	}
+	return c.checkNew(t)
+}
+
+func (c *clock) checkNew(t int64) error {
 	const year = 365 * 24 * 3600_000
 	if t == 0 && !c.fromZero {
 		c.refusedZero = true
 		return errNoTimestamp
 	}
 	err := unixtime.Check(t, time.Millisecond)
-	if t < year && err == nil {
-		c.fromZero = true
+	if err == nil {
+		c.passed = t
+		c.fromZero = c.fromZero || t < year
 	}
 	return err
 }

@@ -57,7 +57,7 @@ func (b *Builder) Finish() (signal.Write, error) {
 		}
 		rest = rest[n:]
 	}
-	if len(b.text)+len(b.values)+len(b.pairs) <= maxPooled {
+	if len(b.text)+len(b.values)+len(b.pairs)+sampleKeyBytes*len(b.seen) <= maxPooled {
 		builders.Put(b)
 	}
 	return w, nil

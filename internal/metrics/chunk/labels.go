@@ -183,7 +183,7 @@ func (w *labelWriter) add(pairs []uint32) {
 		old = nil
 	}
 	passed := 0
-	for len(old) > 0 || len(pairs) > 0 {
+	for len(old) != len(pairs) {
 		if len(old) > 0 && len(pairs) > 0 && old[0] == pairs[0] {
 			old = old[1:]
 			pairs = pairs[1:]
@@ -206,6 +206,12 @@ func (w *labelWriter) add(pairs []uint32) {
 			w.step(passed, step)
 		}
 		passed = 0
+	}
+	for i, pair := range pairs {
+		if passed++; old[i] != pair {
+			w.insert(passed-1, stepDrops, pair)
+			passed = 0
+		}
 	}
 	if w.lastStep < 0 {
 		w.step(0, 0)

@@ -36,6 +36,13 @@ var errNoValue = errors.New("an exemplar has no value")
 
 // DecodeOTLP decodes an OTLP export request, naming its series as Prometheus does.
 func DecodeOTLP(src signal.Source, protobuf []byte) (signal.Write, error) {
+	known := knownNamesPool.Get().(*knownNames)
+	defer knownNamesPool.Put(known)
+	return decodeOTLPWith(src, protobuf, known)
+}
+
+// decodeOTLPWith leaves every point to the translator if known is nil.
+func decodeOTLPWith(src signal.Source, protobuf []byte, known *knownNames) (signal.Write, error) {
 	size := decodedSize{bytes: len(protobuf)}
 	if err := requestShape.checkSize(protobuf, 0, &size); err != nil {
 		return signal.Write{}, err
@@ -48,6 +55,7 @@ func DecodeOTLP(src signal.Source, protobuf []byte) (signal.Write, error) {
 		return signal.Write{}, notOTLP(err)
 	}
 	d := newOTLPDecoder(src)
+	d.usual.known = known
 	if size.oldPoints > 0 {
 		d.rejected = size.oldPoints
 		d.reason = errOldLabels.Error()
@@ -82,6 +90,9 @@ type otlpDecoder struct {
 	source series.Source
 	// work is about how many bytes have been translated since the request last gave way.
 	work int
+	// promoted is the keys that the current resource promotes, in order.
+	promoted []string
+	usual    usual
 }
 
 // single is a request of one metric.
@@ -99,7 +110,10 @@ func newSingle() single {
 
 func newOTLPDecoder(src signal.Source) *otlpDecoder {
 	d := &otlpDecoder{settings: translation, single: newSingle(), carrier: newSingle()}
-	d.appender = appender{Builder: NewBuilder(src), seen: map[sampleKey]uint64{}, valid: new(dataPoints)}
+	d.appender = appender{Builder: NewBuilder(src), valid: new(dataPoints)}
+	if d.seen == nil {
+		d.seen = map[sampleKey]uint64{}
+	}
 	d.converter = translator.NewPrometheusConverter(&d.appender)
 	d.carrier.metric.SetName("carrier")
 	sum := d.carrier.metric.SetEmptySum()
@@ -138,7 +152,7 @@ func (d *otlpDecoder) addMetric(from pmetric.Metric) {
 	if len(m.Description()) > maxLabelBytes { // it is left out however long it is
 		m.SetDescription(m.Description()[:maxLabelBytes])
 	}
-	d.describedJob = nil
+	d.beginMetric()
 	switch m.Type() {
 	case pmetric.MetricTypeGauge:
 		addEach(d, m.Gauge().DataPoints(), pmetric.NewNumberDataPointSlice(), d.prepareGauge)
@@ -153,6 +167,11 @@ func (d *otlpDecoder) addMetric(from pmetric.Metric) {
 	default:
 		d.rejectPoint(errNoKind)
 	}
+}
+
+func (d *otlpDecoder) beginMetric() {
+	d.describedJob = nil
+	d.usual.beginMetric(d.single.metric)
 }
 
 func isDelta(m pmetric.Metric) bool {
@@ -311,7 +330,11 @@ func (d *otlpDecoder) addPoint(attributes pcommon.Map, at pcommon.Timestamp) {
 	}
 	d.keepOverwritten(attributes, at)
 	before := d.expanded
-	d.translate(d.single)
+	if !d.addUsualPoint(attributes) {
+		d.named = metricNames{}
+		d.translate(d.single)
+		d.usual.learn(d.named)
+	}
 	d.expanded = max(d.expanded, before+size)
 	d.giveWay(size)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/zeebo/xxh3"
 
@@ -21,8 +22,8 @@ var errClash = errors.New("another point of the request has the same labels and 
 // appender lets the translator fill a Builder.
 type appender struct {
 	*Builder
-	// seen holds a hash of the value of each sample of the request.
-	seen map[sampleKey]uint64
+	// named is what the translator called the metric of its last sample.
+	named metricNames
 
 	// resourceID stands in for the service.instance.id of the current resource, or is empty.
 	resourceID string
@@ -46,6 +47,9 @@ type skipped struct {
 	whole         uint32 // the hash of a histogram's delta, or zero
 }
 
+// sampleKeyBytes is what one takes in a map.
+const sampleKeyBytes = 32
+
 type sampleKey struct {
 	labels uint64
 	t      int64
@@ -61,6 +65,7 @@ func (a *appender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, f 
 		return 0, nil
 	}
 	a.resourceSeries(set)
+	a.named = metricNames{family: opts.MetricFamilyName, kind: opts.Metadata.Type, unit: opts.Metadata.Unit}
 	a.addSample(t, f, h)
 	for _, e := range slices.Concat(opts.Exemplars, a.point.exemplars) {
 		if e.Ts == 0 {
@@ -68,11 +73,20 @@ func (a *appender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, f 
 		}
 		a.Exemplar(e)
 	}
-	if a.problem == nil && (a.describedJob == nil || *a.describedJob != a.place.job) {
-		a.describedJob = new(a.place.job)
-		a.Metadata(opts.MetricFamilyName, opts.Metadata)
+	if a.isUndescribed() {
+		a.describeMetric(opts.MetricFamilyName, opts.Metadata)
 	}
 	return 0, nil
+}
+
+// isUndescribed reports whether the job of the current series lacks the current metric's metadata.
+func (a *appender) isUndescribed() bool {
+	return a.problem == nil && (a.describedJob == nil || *a.describedJob != a.place.job)
+}
+
+func (a *appender) describeMetric(family string, m metadata.Metadata) {
+	a.describedJob = new(a.place.job)
+	a.Metadata(family, m)
 }
 
 func (*appender) Commit() error   { return nil }
@@ -139,7 +153,6 @@ func (a *appender) endPoint(counts bool) {
 // noteSample reports a sample that becomes one with an earlier one. Both stay in the write,
 // so that which of them counts does not depend on how they were batched.
 func (a *appender) noteSample(t int64, value uint64) {
-	const entryBytes = 32
 	key := sampleKey{a.seriesHash(), t}
 	if a.delta != nil { // only equal ones become one
 		key.labels += value
@@ -147,7 +160,7 @@ func (a *appender) noteSample(t int64, value uint64) {
 	earlier, repeated := a.seen[key]
 	if !repeated {
 		a.seen[key] = value
-		a.besides += entryBytes
+		a.besides += sampleKeyBytes
 	} else if a.delta != nil || earlier != value {
 		a.reject(errClash)
 	}

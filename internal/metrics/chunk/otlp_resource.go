@@ -76,6 +76,8 @@ func textsOf(value pcommon.Value) string {
 
 // promote has the translator give some keys of the current resource to each point that lacks them.
 func (d *otlpDecoder) promote(sortedKeys []string, others pcommon.Map) {
+	d.promoted = sortedKeys
+	d.usual.forgetResource()
 	if len(sortedKeys) == 0 {
 		return
 	}
@@ -91,6 +93,9 @@ func (d *otlpDecoder) promote(sortedKeys []string, others pcommon.Map) {
 // endPromotion comes before target_info, which has all the attributes anyway, and so stays the same series.
 func (d *otlpDecoder) endPromotion() {
 	d.settings = translation
+	if len(d.promoted) > 0 {
+		d.promote(nil, pcommon.Map{})
+	}
 	d.single.resource.RemoveIf(func(key string, _ pcommon.Value) bool { return !slices.Contains(identityKeys, key) })
 	d.identityBytes = spelledBytes(d.single.resource)
 }
@@ -152,7 +157,7 @@ func (d *otlpDecoder) addTargetInfo(attributes pcommon.Map) {
 	point := m.SetEmptyGauge().DataPoints().AppendEmpty()
 	point.SetIntValue(1)
 	attributes.MoveTo(point.Attributes())
-	d.describedJob = nil
+	d.beginMetric()
 	d.delta = nil
 	d.from(series.Source{}) // its labels tell the resource from others
 	d.point = skipped{}

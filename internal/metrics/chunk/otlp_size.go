@@ -37,9 +37,9 @@ var labelsShape = &shape{}
 // traceIDShape and spanIDShape mark the ids of an exemplar.
 var traceIDShape, spanIDShape = &shape{}, &shape{}
 
-var attributeShape, bucketsShape, requestShape = otlpShapes()
+var attributeShape, valueShape, bucketsShape, requestShape = otlpShapes()
 
-func otlpShapes() (attribute, buckets, request *shape) {
+func otlpShapes() (attribute, value, buckets, request *shape) {
 	leaf, value := &shape{}, &shape{}
 	attribute, buckets = &shape{2: value}, &shape{}
 	*value = shape{5: {1: value}, 6: {1: attribute}}
@@ -53,7 +53,7 @@ func otlpShapes() (attribute, buckets, request *shape) {
 		11: {1: {1: labelsShape, 7: attribute, 6: leaf}},
 	}
 	scope := &shape{1: {3: attribute}, 2: metric}
-	return attribute, buckets, &shape{1: {1: {1: attribute, 3: entity}, 2: scope, 1000: scope}}
+	return attribute, value, buckets, &shape{1: {1: {1: attribute, 3: entity}, 2: scope, 1000: scope}}
 }
 
 // checkSize refuses a message that would cost too much to decode, and adds it to size.
@@ -67,7 +67,7 @@ func (s *shape) checkSize(message []byte, depth int, size *decodedSize) error {
 		return nil
 	case bucketsShape: // a count may be one byte
 		size.bytes += 32 * len(message)
-	case attributeShape, (*attributeShape)[2]:
+	case attributeShape, valueShape:
 		size.bytes += 48
 	default:
 		size.bytes += 256

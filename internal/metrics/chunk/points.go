@@ -127,7 +127,7 @@ func (b *Builder) Metadata(name string, m metadata.Metadata) {
 	if m.IsEmpty() || b.problem != nil {
 		return
 	}
-	symbol := func(name, value string) uint32 { return b.symbol([]byte(name), []byte(value)) }
+	symbol := b.textSymbol
 	set := [...]uint32{symbol("__name__", name), symbol(HelpLabel, m.Help), symbol(TypeLabel, string(m.Type)), symbol(UnitLabel, m.Unit), b.place.job}
 	if _, known := b.described[set]; known {
 		return

@@ -1,7 +1,6 @@
 package chunk
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/prompb"
-	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"pail/internal/base/refusal"
@@ -51,39 +49,28 @@ type remoteDecoder struct {
 	*seenLabels
 }
 
-// seenLabels spares parsing a label again: most are those of the previous series, and most of the rest
-// have been seen before. It is pooled, since on the stack it would make that of every connection grow.
+// seenLabels spares parsing a label again, since most are those of the previous series.
+// It is pooled, since on the stack it would make that of every connection grow.
 type seenLabels struct {
 	runs     [2]labelRun
 	previous int // which of them
-	byHash   [512]knownLabel
 }
 
 var seenLabelsPool = sync.Pool{New: func() any { return new(seenLabels) }}
 
 func (s *seenLabels) releaseLabels() {
-	*s = seenLabels{}
+	for i := range s.runs {
+		s.runs[i].fields, s.runs[i].count = nil, 0
+	}
 	seenLabelsPool.Put(s)
 }
 
-// labelRun is the labels at the start of a series, as they were encoded.
+// labelRun is the labels at the start of a series, as they were encoded. Its arrays need no check of an index that is a byte.
 type labelRun struct {
 	fields  []byte
-	count   int
-	symbols [maxLabels + 1]uint32
-	starts  [maxLabels + 2]int // in fields, of each label and of what follows the last
-}
-
-func (r *labelRun) add(symbol uint32, size int) {
-	r.symbols[r.count] = symbol
-	r.count++
-	r.starts[r.count] = r.starts[r.count-1] + size
-}
-
-// knownLabel is a label's field as it was encoded, tag and all, and its symbol.
-type knownLabel struct {
-	field  []byte
-	symbol uint32
+	count   uint8
+	symbols [256]uint32
+	starts  [256]int // in fields, of each label and of what follows the last
 }
 
 // DecodeRemoteWrite decodes a remote write 1.0 request.
@@ -149,30 +136,57 @@ func (d *remoteDecoder) series(message []byte) {
 func (d *remoteDecoder) leadingLabels(message []byte) []byte {
 	previous, run := &d.runs[d.previous], &d.runs[1-d.previous]
 	d.previous = 1 - d.previous
-	run.count = 0
-	next := 0 // the previous series' label that is likely to come next
+	var count uint8
+	var next uint8 // the previous series' label that is likely to come next
+	at := 0
 	for {
 		if next < previous.count {
 			from := previous.starts[next]
-			same := from + series.CommonPrefix(message[run.starts[run.count]:], previous.fields[from:])
-			for ; next < previous.count && previous.starts[next+1] <= same && run.count <= maxLabels; next++ {
-				run.add(previous.symbols[next], previous.starts[next+1]-previous.starts[next])
+			same, shift := from+series.CommonPrefix(message[at:], previous.fields[from:]), at-from
+			for end := next + min(previous.count-next, maxLabels+1-count); next < end && previous.starts[next+1] <= same; next++ {
+				at = previous.starts[next+1] + shift
+				run.symbols[count], run.starts[count+1] = previous.symbols[next], at
+				count++
 			}
 		}
-		f := pack.Message(message[run.starts[run.count]:])
-		if run.count > maxLabels || !f.Next() || f.Num != seriesLabel || f.Type != protowire.BytesType {
+		if count > maxLabels || at == len(message) || message[at] != labelTag {
 			break
 		}
-		symbol := d.label(&f)
-		run.add(symbol, len(f.Raw()))
-		if at := slices.Index(previous.symbols[:previous.count], symbol); at >= 0 {
-			next = at
+		name, value, size := shortLabel(message[at:])
+		var symbol uint32
+		if size > 0 {
+			symbol = d.symbol(name, value)
+		} else if f := pack.Message(message[at:]); f.Next() {
+			symbol, size = d.label(&f), len(f.Raw())
+		} else {
+			break
+		}
+		at += size
+		run.symbols[count], run.starts[count+1] = symbol, at
+		count++
+		if found := slices.Index(previous.symbols[:previous.count], symbol); found >= 0 {
+			next = uint8(found)
 		}
 		next++
 	}
-	run.fields = message[:run.starts[run.count]]
-	d.labels = append(d.labels, run.symbols[:run.count]...)
-	return message[len(run.fields):]
+	run.fields, run.count = message[:at], count
+	d.labels = append(d.labels, run.symbols[:count]...)
+	return message[at:]
+}
+
+const labelTag = seriesLabel<<3 | byte(protowire.BytesType)
+
+// shortLabel reads the field of a label whose lengths take a byte each, with its name first. For any other the size is 0.
+func shortLabel(b []byte) (name, value []byte, size int) {
+	const nameTag, valueTag = labelName<<3 | byte(protowire.BytesType), labelValue<<3 | byte(protowire.BytesType)
+	if len(b) < 6 {
+		return nil, nil, 0
+	}
+	size, nameEnd := 2+int(b[1]), 4+int(b[3])
+	if b[1] >= 0x80 || size > len(b) || b[2] != nameTag || nameEnd+2 > size || b[nameEnd] != valueTag || nameEnd+2+int(b[nameEnd+1]) != size {
+		return nil, nil, 0
+	}
+	return b[4:nameEnd], b[nameEnd+2 : size], size
 }
 
 // onlySample reads what follows the labels of nearly every series: one sample, with its fields in order.
@@ -198,23 +212,18 @@ func onlySample(rest []byte) (t int64, value float64, ok bool) {
 }
 
 func (d *remoteDecoder) label(field *pack.Fields) (symbol uint32) {
-	raw := field.Raw()
-	known := &d.byHash[xxh3.Hash(raw)%uint64(len(d.byHash))]
-	if !bytes.Equal(known.field, raw) {
-		var name, value []byte
-		f := pack.Message(field.Bytes())
-		for f.Next() {
-			switch f.Num {
-			case labelName:
-				name = f.Bytes()
-			case labelValue:
-				value = f.Bytes()
-			}
+	var name, value []byte
+	f := pack.Message(field.Bytes())
+	for f.Next() {
+		switch f.Num {
+		case labelName:
+			name = f.Bytes()
+		case labelValue:
+			value = f.Bytes()
 		}
-		d.end(&f)
-		*known = knownLabel{raw, d.symbol(name, value)}
 	}
-	return known.symbol
+	d.end(&f)
+	return d.symbol(name, value)
 }
 
 func (d *remoteDecoder) sample(message []byte) {

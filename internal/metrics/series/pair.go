@@ -2,7 +2,9 @@ package series
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
+	"unicode/utf8"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -24,13 +26,30 @@ func AppendPair(dst, name, value []byte) []byte {
 func appendQuoted(dst, text []byte) []byte {
 	dst = append(dst, '"')
 	plain := 0
-	for i, c := range text {
-		if c < ' ' || c == '"' || c == '\\' {
+	for i := plainPrefix(text); i < len(text); i++ {
+		if c := text[i]; c < ' ' || c == '"' || c == '\\' {
 			dst = hex.AppendEncode(append(append(dst, text[plain:i]...), `\u00`...), text[i:i+1])
 			plain = i + 1
 		}
 	}
 	return append(append(dst, text[plain:]...), '"')
+}
+
+// plainPrefix returns how many bytes at the start of text are ASCII, and stand for themselves in a pair.
+func plainPrefix(text []byte) int {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	n := 0
+	for ; n+8 <= len(text); n += 8 {
+		// The lowest byte that is too small, or equal to one of the two, borrows and so gets its high bit.
+		word := binary.LittleEndian.Uint64(text[n:])
+		if (word|(word-' '*ones)|((word^'"'*ones)-ones)|((word^'\\'*ones)-ones))&highs != 0 {
+			break
+		}
+	}
+	for n < len(text) && text[n]-' ' < utf8.RuneSelf-' ' && text[n] != '"' && text[n] != '\\' {
+		n++
+	}
+	return n
 }
 
 // Split returns the name and the value, which may share p's memory.

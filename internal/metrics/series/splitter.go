@@ -46,11 +46,21 @@ func (s *Splitter) Reset() { s.set, s.ends = nil, s.ends[:0] }
 // CommonPrefix returns how many bytes a and b begin with alike.
 func CommonPrefix(a, b []byte) int {
 	size := min(len(a), len(b))
+	a, b = a[:size], b[:size]
 	n := 0
+	for le := binary.LittleEndian; n+32 <= size; n += 32 {
+		x, y := (*[32]byte)(a[n:]), (*[32]byte)(b[n:])
+		if (le.Uint64(x[:])^le.Uint64(y[:]))|(le.Uint64(x[8:])^le.Uint64(y[8:]))|(le.Uint64(x[16:])^le.Uint64(y[16:]))|(le.Uint64(x[24:])^le.Uint64(y[24:])) != 0 {
+			break
+		}
+	}
 	for ; n+8 <= size; n += 8 {
 		if differ := binary.LittleEndian.Uint64(a[n:n+8]) ^ binary.LittleEndian.Uint64(b[n:n+8]); differ != 0 {
 			return n + bits.TrailingZeros64(differ)/8
 		}
+	}
+	if size >= 8 { // the last word overlaps bytes that are known to be equal
+		return size - 8 + bits.TrailingZeros64(binary.LittleEndian.Uint64(a[size-8:])^binary.LittleEndian.Uint64(b[size-8:]))/8
 	}
 	for n < size && a[n] == b[n] {
 		n++
