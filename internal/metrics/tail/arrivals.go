@@ -21,6 +21,7 @@ type arrivals struct {
 	last    Arrival
 	live    []arrival
 	watched map[metricHash]*watch
+	touched int64 // keeps the compiler from leaving some reads out
 }
 
 // metricHash stands for a tenant and a metric's name, or with an empty one for all its metrics.
@@ -40,6 +41,7 @@ type arrival struct {
 type reach struct {
 	metric metricHash
 	oldest int64
+	watch  *watch // set by arrivals.add
 }
 
 // watch is the arrivals of one metric.
@@ -65,11 +67,23 @@ func (a *arrivals) add(commit signal.Ref, reaches []reach) {
 	defer a.mu.Unlock()
 	a.last++
 	a.live = append(a.live, arrival{Arrival: a.last, commit: commit})
+	// Like a batch, it takes each step for all before the next, so that the processor waits for their memory at once.
+	for i := range reaches {
+		reaches[i].watch = a.watched[reaches[i].metric]
+	}
 	for _, r := range reaches {
-		if w := a.watched[r.metric]; w != nil {
-			w.add(arrival{a.last, commit, r.oldest})
+		if w := r.watch; w != nil {
+			if a.touched += w.lows[len(w.lows)-1].oldest; len(w.recent) > 0 {
+				a.touched += w.recent[len(w.recent)-1].oldest
+			}
 		}
 	}
+	for _, r := range reaches {
+		if r.watch != nil {
+			r.watch.add(arrival{a.last, commit, r.oldest})
+		}
+	}
+	clear(reaches)
 }
 
 func (w *watch) add(next arrival) {
@@ -82,7 +96,10 @@ func (w *watch) add(next arrival) {
 		w.recent = slices.Delete(w.recent, 0, maxListed/4)
 	}
 	w.recent = append(w.recent, next)
-	older, _ := slices.BinarySearchFunc(w.lows, next.oldest, func(l arrival, t int64) int { return cmp.Compare(l.oldest, t) })
+	older := len(w.lows)
+	for older > 0 && w.lows[older-1].oldest >= next.oldest {
+		older--
+	}
 	if w.lows = append(w.lows[:older], next); len(w.lows) >= maxListed {
 		w.thin(next.oldest)
 	}

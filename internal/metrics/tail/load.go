@@ -270,7 +270,7 @@ func (l *Loader) findPlaces(s *service, batch []loaded) *family {
 	}
 	for i := range batch {
 		one := &batch[i]
-		at = f.find(one.id, at)
+		at = f.find(one.id, at+1)
 		if at == nowhere {
 			count := l.splitter.Next(l.data.B[one.start:one.parts], notePair)
 			at = s.create(f, one.id, l.pairs[:count])

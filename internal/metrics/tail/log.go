@@ -97,28 +97,40 @@ func planPiles(records []record) (cuts []int, bytes int) {
 }
 
 // logWriter appends points of one commit. It extends its last record in place,
-// so it must not outlast the service's lock.
+// so endRecord must come before the service is unlocked.
 type logWriter struct {
+	commit signal.Ref
+
+	// These are of the last record.
 	group *group
 	start int
 	time  int64
 }
 
 // append returns by how much the log's memory has grown.
-func (w *logWriter) append(g *group, commit signal.Ref, t int64, slot int, value []byte) int64 {
+func (w *logWriter) append(g *group, t int64, slot int, value []byte) int64 {
 	log := g.log
 	if g != w.group || t != w.time {
+		w.endRecord()
 		if len(log) >= fullLog {
 			g.fullLogs = append(g.fullLogs, log)
 			g.log = nil
 			log = nil
 		}
-		*w = logWriter{g, len(log), t}
-		log = le.AppendUint64(le.AppendUint64(log, uint64(commit)), uint64(t))
+		*w = logWriter{w.commit, g, len(log), t}
+		log = le.AppendUint64(le.AppendUint64(log, uint64(w.commit)), uint64(t))
 	}
 	log = append(le.AppendUint16(log, uint16(slot)), value...)
 	le.PutUint32(log[w.start+4:], uint32(len(log)-w.start))
 	grown := cap(log) - cap(g.log)
 	g.log = log
 	return int64(grown)
+}
+
+// endRecord gives the last record, if there is one, to its group's sheet.
+func (w *logWriter) endRecord() {
+	if g := w.group; g != nil && g.sheet != nil && !g.sheet.add(g.log[w.start:]) {
+		g.sheet = nil
+	}
+	w.group = nil
 }

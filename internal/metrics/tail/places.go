@@ -25,22 +25,26 @@ func (p *places) after(i int) int {
 
 func (f *family) idAt(at place) series.StrandID { return f.groups[at.group()].idOf(at.slot()) }
 
+func (f *family) isAt(id series.StrandID, at place) bool {
+	g := f.groups[at.group()]
+	return g.ids[at.slot()] == id.ID && g.rests[at.slot()] == id.Rest
+}
+
 // probe returns the entry of the table that holds an id, or the free one where it belongs.
 func (f *family) probe(id series.StrandID) int {
 	p := &f.places
 	i := p.home(id.ID)
-	for p.table[i] != 0 && f.idAt(p.table[i]-1) != id {
+	for p.table[i] != 0 && !f.isAt(id, p.table[i]-1) {
 		i = p.after(i)
 	}
 	return i
 }
 
-// find returns where a series is, or nowhere. A sender lists its series in the
-// same order each time, so the place after the last one found is tried first.
-func (f *family) find(id series.StrandID, last place) place {
-	if next := last + 1; next.group() < len(f.groups) {
-		if g := f.groups[next.group()]; next.slot() < len(g.ids) && g.idOf(next.slot()) == id {
-			return next
+// find returns where a series is, or nowhere. It tries a likely place first, which may be any.
+func (f *family) find(id series.StrandID, likely place) place {
+	if likely.group() < len(f.groups) {
+		if g := f.groups[likely.group()]; likely.slot() < len(g.ids) && g.idOf(likely.slot()) == id {
+			return likely
 		}
 	}
 	if f.places.table == nil {

@@ -40,7 +40,7 @@ type sheet struct {
 	asked   atomic.Int64
 
 	inboxMu sync.Mutex // is all that Add takes
-	inbox   []arrived
+	inbox   []byte     // a log
 
 	mu     sync.Mutex // guards the rest. Nobody gives way while holding it
 	from   int64
@@ -57,7 +57,7 @@ type sheet struct {
 	effort  int   // that one filling or catching up has taken so far, in points of rows
 }
 
-// arrived is a point in an inbox.
+// arrived is a point of a live commit.
 type arrived struct {
 	commit  signal.Ref
 	slot    uint16
@@ -90,30 +90,26 @@ func (p livePoint) place() uint64 { return uint64(p.slot)<<32 | uint64(p.at) }
 const (
 	// maxRowPoints is enough for a sample every second, with a pair's margin.
 	maxRowPoints = 768
-	maxInbox     = 32 * groupSize
+	// maxInboxBytes is enough for 32 floats of each row, however they come.
+	maxInboxBytes = 32 * groupSize * (recordHeader + slotBytes + series.MaxFloatLen)
 	// maxEffort keeps the lock for some 30 ms at most, however many points come, and in whatever order.
 	maxEffort = 16 << 20
 	// maxOffset is 12 days, so that no sum of spacings overflows.
 	maxOffset = math.MaxInt32 / 2
 )
 
-// add is Add's. It reports false once the sheet is dropped.
-func (s *sheet) add(commit signal.Ref, slot int, t int64, value []byte) bool {
+// add is Add's. It copies a record, and reports false once the sheet is dropped.
+func (s *sheet) add(r record) bool {
 	s.inboxMu.Lock()
 	defer s.inboxMu.Unlock()
-	if len(s.inbox) == maxInbox {
+	if len(s.inbox)+len(r) > maxInboxBytes {
 		s.drop()
 	}
 	if s.dropped.Load() {
 		return false
 	}
-	s.inbox = append(s.inbox, arrivedOf(commit, slot, t, value))
+	s.inbox = append(s.inbox, r...)
 	return true
-}
-
-func arrivedOf(commit signal.Ref, slot int, t int64, value []byte) arrived {
-	f, isFloat := series.FloatOf(value)
-	return arrived{commit, uint16(slot), isFloat, series.Float{T: t, F: f}}
 }
 
 // drop ends the use of a sheet, which may be nil, and waits for nothing. The next Trim frees it.
@@ -130,7 +126,7 @@ func (s *sheet) dropIfBefore(maxTime int64) {
 	}
 }
 
-func (s *sheet) takeInbox() (inbox []arrived) {
+func (s *sheet) takeInbox() (inbox []byte) {
 	s.inboxMu.Lock()
 	defer s.inboxMu.Unlock()
 	inbox, s.inbox = s.inbox, nil
@@ -141,9 +137,7 @@ func (s *sheet) takeInbox() (inbox []arrived) {
 func (s *sheet) catchUp(now int64) bool {
 	if inbox := s.takeInbox(); len(inbox) > 0 && !s.dropped.Load() {
 		s.effort = 0
-		for _, a := range inbox {
-			s.put(a, now)
-		}
+		s.putLog(inbox, now)
 		s.count()
 	}
 	return !s.dropped.Load()
@@ -172,12 +166,19 @@ func (s *sheet) fill(g *group, now int64) {
 	}
 	s.layOut(now)
 	for part := range len(g.fullLogs) + 1 {
-		for _, r := range s.appendRecords(nil, g.logPart(part)) {
-			for points := []byte(r[recordHeader:]); len(points) > 0; {
-				slot, value, rest := nextPoint(points)
-				s.put(arrivedOf(r.commit(), slot, r.time(), value), now)
-				points = rest
-			}
+		s.putLog(g.logPart(part), now)
+	}
+}
+
+// putLog adds the points of live commits.
+func (s *sheet) putLog(log []byte, now int64) {
+	for r := record(nil); len(log) > 0; {
+		r, log = nextRecord(log)
+		for points := []byte(r[recordHeader:]); len(points) > 0 && r.time() >= s.from; {
+			slot, value, rest := nextPoint(points)
+			f, isFloat := series.FloatOf(value)
+			s.put(arrived{r.commit(), uint16(slot), isFloat, series.Float{T: r.time(), F: f}}, now)
+			points = rest
 		}
 	}
 }

@@ -25,7 +25,6 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/metrics/chunk"
 	"pail/internal/metrics/series"
-	"pail/internal/signal"
 )
 
 // Tail holds the series of a range of keys.
@@ -56,6 +55,7 @@ type Tail struct {
 
 	reader  chunk.Reader // Add's
 	cursor  chunk.Cursor
+	batch   batch
 	reaches []reach
 }
 
@@ -90,57 +90,6 @@ func New(r keys.Range, now func() int64, cold int64, spans Spans, sheets *Sheets
 
 // Bytes implements signal.Tail.
 func (t *Tail) Bytes() int64 { return t.bytes.Load() }
-
-// Add implements signal.Tail.
-func (t *Tail) Add(commit signal.Ref, chunks []signal.Chunk) error {
-	defer t.reader.Release()
-	defer t.arrive(commit)
-	for _, c := range chunks {
-		if err := t.addChunk(commit, c); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// note takes note of a part of a commit. A large one may count as several arrivals.
-func (t *Tail) note(commit signal.Ref, r reach) {
-	const most = 1024
-	if t.reaches = append(t.reaches, r); len(t.reaches) == most {
-		t.arrive(commit)
-	}
-}
-
-func (t *Tail) arrive(commit signal.Ref) {
-	t.arrivals.add(commit, t.reaches)
-	t.reaches = t.reaches[:0]
-}
-
-func (t *Tail) addChunk(commit signal.Ref, c signal.Chunk) error {
-	r := &t.reader
-	if err := r.Reset(c); err != nil {
-		return err
-	}
-	s := t.lockService(c.Tenant, r.Job, r.Keys)
-	defer s.mu.Unlock()
-	defer func(before int64) { t.bytes.Add(s.bytes - before) }(s.bytes)
-	var section chunk.Section
-	oldest := int64(math.MaxInt64)
-	defer func() { t.note(commit, reach{hashOf(c.Tenant, ""), oldest}) }()
-	for r.Next(&section) {
-		t.cursor.Reset(section.Body)
-		f := t.family(s, section.Stream, section.Name)
-		first, err := s.add(f, commit, &t.cursor, t.keys)
-		if section.Stream == series.Samples {
-			oldest = min(oldest, first)
-			t.note(commit, reach{f.hash, first})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return r.Err()
-}
 
 // lockService finds or makes a service.
 func (t *Tail) lockService(tenant string, job []byte, jobKeys keys.Range) *service {
@@ -212,31 +161,4 @@ func (t *Tail) family(s *service, stream series.Stream, name []byte) *family {
 		s.bytes += int64(f.size())
 	}
 	return f
-}
-
-// add logs the points of a section whose keys are in r, and returns the time of the oldest.
-func (s *service) add(f *family, commit signal.Ref, c *chunk.Cursor, r keys.Range) (oldest int64, err error) {
-	oldest = math.MaxInt64
-	var log logWriter
-	at, points := nowhere, 0
-	for c.Next() {
-		if !r.Contains(series.Key(s.keys, c.ID)) {
-			continue
-		}
-		at = f.find(c.StrandID(), at)
-		if at == nowhere {
-			at = s.create(f, c.StrandID(), c.Pairs())
-		}
-		g := f.groups[at.group()]
-		for t, value := c.Point(); value != nil; t, value = c.Point() {
-			s.bytes += log.append(g, commit, t, at.slot(), value)
-			if g.sheet != nil && !g.sheet.add(commit, at.slot(), t, value) {
-				g.sheet = nil
-			}
-			points++
-			oldest = min(oldest, t)
-		}
-	}
-	f.spend(points)
-	return oldest, c.Err()
 }

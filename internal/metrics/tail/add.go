@@ -1,0 +1,94 @@
+package tail
+
+import (
+	"math"
+
+	"pail/internal/base/keys"
+	"pail/internal/metrics/chunk"
+	"pail/internal/metrics/series"
+	"pail/internal/signal"
+)
+
+// Add implements signal.Tail.
+func (t *Tail) Add(commit signal.Ref, chunks []signal.Chunk) error {
+	defer t.reader.Release()
+	defer t.arrive(commit)
+	for _, c := range chunks {
+		if err := t.addChunk(commit, c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// note takes note of a part of a commit. A large one may count as several arrivals.
+func (t *Tail) note(commit signal.Ref, r reach) {
+	const most = 1024
+	if t.reaches = append(t.reaches, r); len(t.reaches) == most {
+		t.arrive(commit)
+	}
+}
+
+func (t *Tail) arrive(commit signal.Ref) {
+	t.arrivals.add(commit, t.reaches)
+	t.reaches = t.reaches[:0]
+}
+
+func (t *Tail) addChunk(commit signal.Ref, c signal.Chunk) error {
+	r := &t.reader
+	if err := r.Reset(c); err != nil {
+		return err
+	}
+	s := t.lockService(c.Tenant, r.Job, r.Keys)
+	defer s.mu.Unlock()
+	defer func(before int64) { t.bytes.Add(s.bytes - before) }(s.bytes)
+	oldest := int64(math.MaxInt64)
+	defer func() { t.note(commit, reach{metric: hashOf(c.Tenant, ""), oldest: oldest}) }()
+	defer t.batch.reset()
+	for t.batch.read(r, &t.cursor) {
+		sections := t.batch.sections
+		for i := range sections {
+			sections[i].family = t.family(s, sections[i].Stream, sections[i].Name)
+		}
+		t.batch.locate()
+		for i := range sections {
+			section := &sections[i]
+			t.cursor.Reset(section.Body)
+			first, err := s.add(section.family, commit, &t.cursor, t.keys, section.at)
+			if section.Stream == series.Samples {
+				oldest = min(oldest, first)
+				t.note(commit, reach{metric: section.family.hash, oldest: first})
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return r.Err()
+}
+
+// add logs the points of a section whose keys are in r, and returns the time of the oldest. It looks first at some place.
+func (s *service) add(f *family, commit signal.Ref, c *chunk.Cursor, r keys.Range, likely place) (oldest int64, err error) {
+	oldest = math.MaxInt64
+	log := logWriter{commit: commit}
+	points := 0
+	for c.Next() {
+		if !r.Contains(series.Key(s.keys, c.ID)) {
+			continue
+		}
+		at := f.find(c.StrandID(), likely)
+		if at == nowhere {
+			at = s.create(f, c.StrandID(), c.Pairs())
+		}
+		likely = at + 1 // a sender lists its series in the same order each time
+		g := f.groups[at.group()]
+		for t, value := c.Point(); value != nil; t, value = c.Point() {
+			s.bytes += log.append(g, t, at.slot(), value)
+			points++
+			oldest = min(oldest, t)
+		}
+	}
+	log.endRecord()
+	f.spend(points)
+	return oldest, c.Err()
+}
