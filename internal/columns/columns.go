@@ -144,6 +144,8 @@ type Vector struct {
 	// Breaks is a writer's hint: rising offsets in Strings.Data at which the
 	// values change character, so that what follows is best compressed on its own.
 	Breaks []int
+	// Varied is a writer's hint that it has found the values too varied for a dictionary.
+	Varied bool
 }
 
 // Len returns the number of values.
@@ -198,6 +200,7 @@ func (v *Vector) EndRow() { v.Ends = append(v.Ends, int32(v.Len())) }
 func (v *Vector) Reset() {
 	v.Ints, v.Index, v.Ends, v.Breaks = v.Ints[:0], v.Index[:0], v.Ends[:0], v.Breaks[:0]
 	v.Strings.Reset()
+	v.Varied = false
 }
 
 // Size returns the memory that v holds.

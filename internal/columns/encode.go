@@ -52,7 +52,7 @@ type encoder struct {
 func (e *encoder) encode(c *Column, v *Vector) (info chunkInfo, err error) {
 	e.chunk, e.unpacked, e.breaks = e.chunk[:0], 0, e.breaks[:0]
 	dictionary, index := &v.Strings, v.Index
-	if len(index) == 0 && c.Encoding == Dictionary && e.findDictionary(c.Type, v) {
+	if len(index) == 0 && c.Encoding == Dictionary && !v.Varied && e.findDictionary(c.Type, v) {
 		dictionary, index = &e.distinct.Strings, e.index
 		if e.sorts(c.Type) {
 			dictionary = e.sortDictionary()
@@ -245,12 +245,18 @@ func (e *encoder) values(c *Column, v *Vector) (encoding format.Encoding, err er
 		e.part, err = deltaStrings.EncodeByteArray(e.part, v.Strings.Data, v.Strings.Offsets)
 	case c.Type.isString():
 		encoding = format.DeltaLengthByteArray
-		e.part, err = deltaLengths.EncodeByteArray(e.part, v.Strings.Data, v.Strings.Offsets)
-		data := len(e.page) + len(e.part) - len(v.Strings.Data)
+		e.order = sized(e.order, v.Strings.Len())
+		for i := range e.order {
+			e.order[i] = int32(v.Strings.Offsets[i+1] - v.Strings.Offsets[i])
+		}
+		e.part, err = deltaInts.EncodeInt32(e.part, e.order)
+		data := len(e.page) + len(e.part)
 		e.breaks = append(e.breaks, data)
 		for _, at := range v.Breaks {
 			e.breaks = append(e.breaks, data+at)
 		}
+		e.page = append(append(e.page, e.part...), v.Strings.Data...) // deltaLengths would copy them once more
+		return encoding, err
 	case c.Encoding == Split || c.Type == Float && c.Encoding == Delta:
 		encoding, e.part = format.ByteStreamSplit, sized(e.part, 8*len(v.Ints))
 		for b := range 8 {

@@ -48,8 +48,9 @@ func decodeAll(b testing.TB, bodies [][]byte) (all signal.Write) {
 	return all
 }
 
-func report(b *testing.B, rows int, bytes int64) {
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*rows), "ns/line")
+// report is told the CPU time that the process had taken before b's loop.
+func report(b *testing.B, before time.Duration, rows int, bytes int64) {
+	b.ReportMetric(float64(signaltest.CPUTime()-before)/float64(b.N*rows), "cpu-ns/line")
 	b.ReportMetric(float64(bytes)/float64(rows), "B/line")
 }
 
@@ -63,11 +64,12 @@ func sizeOf(blocks []signal.Block) (bytes int64) {
 func BenchmarkFlush(b *testing.B) {
 	w := decodeAll(b, fleetBodies(newFleet(shardScale), 0, flushSeconds))
 	var sink *signaltest.Sink
+	before := signaltest.CPUTime()
 	for b.Loop() {
 		sink = new(signaltest.Sink)
 		require.NoError(b, New().Flush(b.Context(), keys.All, w.Chunks, sink))
 	}
-	report(b, w.Rows, sizeOf(sink.Blocks))
+	report(b, before, w.Rows, sizeOf(sink.Blocks))
 }
 
 // fleetStore returns a store of some flushes, the last of which is still in the tail.
@@ -83,11 +85,12 @@ func fleetStore(b testing.TB, flushes int) *store {
 func BenchmarkMerge(b *testing.B) {
 	inputs := fleetStore(b, 9).Blocks()
 	var sink *signaltest.Sink
+	before := signaltest.CPUTime()
 	for b.Loop() {
 		sink = new(signaltest.Sink)
 		require.NoError(b, New().Merge(b.Context(), inputs, func(string) int64 { return math.MinInt64 }, sink))
 	}
-	report(b, int(sink.Blocks[0].Contents().Rows), sizeOf(sink.Blocks))
+	report(b, before, int(sink.Blocks[0].Contents().Rows), sizeOf(sink.Blocks))
 }
 
 // BenchmarkScan reads six minutes of the busiest service from a block, and the next 45 s from the tail.

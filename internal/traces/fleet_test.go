@@ -3,7 +3,6 @@ package traces
 import (
 	"fmt"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -138,20 +137,14 @@ func TestBlocksOfManyGroupsAnswerAsTheTailDoesInFewReads(t *testing.T) {
 	require.Zero(t, reads(s.Blocks()))
 }
 
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for bad arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // runStep reports the CPU time of a step, the collector's included, for each of so many units.
 func runStep(b *testing.B, name string, units int, unit string, step func() error) {
 	b.Run(name, func(b *testing.B) {
-		before := cpuTime()
+		before := signaltest.CPUTime()
 		for b.Loop() {
 			require.NoError(b, step())
 		}
-		b.ReportMetric(float64(cpuTime()-before)/float64(b.N*units), "cpu-ns/"+unit)
+		b.ReportMetric(float64(signaltest.CPUTime()-before)/float64(b.N*units), "cpu-ns/"+unit)
 	})
 }
 

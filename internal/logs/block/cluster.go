@@ -1,8 +1,6 @@
 package block
 
 import (
-	"slices"
-
 	"pail/internal/columns"
 )
 
@@ -12,8 +10,9 @@ import (
 // together.
 
 const (
-	rowBits = 16 // enough for maxRows and one group more
-	golden  = 0x9e3779b97f4a7c15
+	rowBits   = 16 // enough for maxRows and one group more
+	lookShift = 36
+	golden    = 0x9e3779b97f4a7c15
 	// punctuationShift leaves of a look what stands for the line's punctuation.
 	punctuationShift = 48
 	// minStretch is the fewest bytes of lines that are worth code tables of their own.
@@ -36,7 +35,7 @@ var marks = func() (marks [256]uint64) {
 	return marks
 }()
 
-// look orders lines by their punctuation, and then by their words. Its low rowBits are zero.
+// look orders lines by their punctuation, and then by their words. Its bits below lookShift are zero.
 func look(line []byte) uint64 {
 	var sum uint64
 	rest := line
@@ -46,12 +45,15 @@ func look(line []byte) uint64 {
 	for _, c := range rest {
 		sum += marks[c]
 	}
-	return sum>>40<<punctuationShift | sum*golden>>52<<36
+	return sum>>40<<punctuationShift | sum*golden>>52<<lookShift
 }
 
 // clusterer reorders the rows of a row group.
 type clusterer struct {
 	order      []uint64 // a look, and a row in the low bits
+	spareOrder []uint64
+	distinct   columns.Interner
+	numbers    []int32
 	spare      columns.Vector
 	spareLines columns.Strings
 }
@@ -63,7 +65,7 @@ func (c *clusterer) cluster(vectors []columns.Vector) {
 	for row := range c.order {
 		c.order[row] = look(lines.At(row)) | uint64(row)
 		if row+1 == len(streams) || streams[row+1] != streams[row] {
-			slices.Sort(c.order[first : row+1])
+			columns.SortNumbers(c.order[first:row+1], &c.spareOrder, lookShift)
 			first = row + 1
 		}
 	}
@@ -71,6 +73,8 @@ func (c *clusterer) cluster(vectors []columns.Vector) {
 		v := &vectors[column]
 		if column == lineColumn {
 			c.reorderLines(lines)
+		} else if column >= firstMetadata {
+			c.reorderNamed(v)
 		} else if v.Len() > 0 {
 			c.reorder(v)
 		}
@@ -113,34 +117,25 @@ func (c *clusterer) reorder(v *columns.Vector) {
 			v.Ints[i] = old.Ints[rowOf(key)]
 		}
 	default:
-		c.reorderMetadata(v)
+		c.reorderLists(v)
 	}
 }
 
-// reorderMetadata reorders a column in which a row has any number of texts.
-func (c *clusterer) reorderMetadata(v *columns.Vector) {
-	// Most texts are short, and a copy of a fixed size needs no call. It may write past its text.
-	const short = 32
-	var slack [short]byte
+// reorderLists reorders a column in which a row has any number of texts.
+func (c *clusterer) reorderLists(v *columns.Vector) {
 	old := &c.spare
 	old.Ends = append(append(old.Ends[:0], 0), v.Ends...)
-	old.Strings.Offsets = append(old.Strings.Offsets[:0], v.Strings.Offsets...)
-	old.Strings.Data = append(append(old.Strings.Data[:0], v.Strings.Data...), slack[:]...)
-
-	data, offsets := v.Strings.Data, v.Strings.Offsets
-	values, filled := int32(0), uint32(0)
+	copyStrings(&old.Strings, &v.Strings)
+	v.Strings.Reset()
 	for row, key := range c.order {
 		for i := old.Ends[rowOf(key)]; i < old.Ends[rowOf(key)+1]; i++ {
-			start, end := old.Strings.Offsets[i], old.Strings.Offsets[i+1]
-			if end-start <= short && int(filled)+short <= len(data) {
-				*(*[short]byte)(data[filled:]) = [short]byte(old.Strings.Data[start:])
-			} else {
-				copy(data[filled:], old.Strings.Data[start:end])
-			}
-			filled += end - start
-			values++
-			offsets[values] = filled
+			v.AppendBytes(old.Strings.At(int(i)))
 		}
-		v.Ends[row] = values
+		v.Ends[row] = int32(v.Len())
 	}
+}
+
+func copyStrings(to, from *columns.Strings) {
+	to.Data = append(to.Data[:0], from.Data...)
+	to.Offsets = append(to.Offsets[:0], from.Offsets...)
 }

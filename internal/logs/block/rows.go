@@ -10,6 +10,7 @@ import (
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
 	"pail/internal/signal"
+	"pail/internal/signal/pack"
 )
 
 // addConstants fills the columns that have one value for a whole group.
@@ -66,46 +67,54 @@ func appendObject(dst []byte, pairs []logql.Pair) []byte {
 	return append(dst, '}')
 }
 
+// addRows fills the columns that have a value for each row. For those of names, see named.go.
 func (w *writer) addRows(rows *logql.Batch) {
 	w.pairs.mostInGroup = max(w.pairs.mostInGroup, len(rows.Pairs))
 	w.vectors[timeColumn].Ints = append(w.vectors[timeColumn].Ints, rows.Times...)
+	numbers, firsts := w.repeats.number(rows.Pairs)
+	w.places = resized(w.places, len(firsts))
+	for number, first := range firsts {
+		w.places[number] = w.addValue(&rows.Pairs[first], w.rows+len(rows.Lines))
+	}
+	pair := 0
 	for i, line := range rows.Lines {
 		w.vectors[lineColumn].AppendBytes(line)
 		w.size += len(line)
-		pairs := rows.Metadata(i)
-		for j := range pairs {
-			p := &pairs[j]
-			w.addPair(w.columnOf(p.Name), p)
+		for end := pair + len(rows.Metadata(i)); pair < end; pair++ {
+			w.size += len(rows.Pairs[pair].Value) + 4
+			if at := w.places[numbers[pair]]; at.column == otherValuesColumn {
+				w.addOther(&rows.Pairs[pair])
+			} else {
+				w.vectors[at.column].Index[w.rows] = at.entry // if the row has this name twice, the later value counts
+			}
 		}
 		w.rows++
 	}
 }
 
-func (w *writer) addPair(column int, p *logql.Pair) {
-	w.size += len(p.Value) + 4
+// place is where a row group has a value of metadata. The entry counts from one.
+type place struct{ column, entry int32 }
+
+// addValue adds a value to its name's column, if there is one, for a group that ends before some row.
+func (w *writer) addValue(p *logql.Pair, end int) place {
+	column := w.columnOf(p.Name)
 	v := &w.vectors[column]
-	s := &v.Strings
-	if column == otherValuesColumn {
-		endRows(&w.vectors[otherNamesColumn], w.rows)
-		w.vectors[otherNamesColumn].AppendBytes(p.Name)
-		w.size += len(p.Name)
-		w.pairs.other++
-		endRows(v, w.rows)
-		s.Append(p.Value)
-		return
+	if column != otherValuesColumn {
+		v.AppendBytes(p.Value)
+		addZeros(&v.Index, end)
 	}
-	if len(v.Ends) > w.rows {
-		// The row has this name twice, and the later value counts.
-		s.Offsets = s.Offsets[:s.Len()]
-		s.Data = s.Data[:s.Offsets[s.Len()]]
-		v.Ends = v.Ends[:w.rows]
-	}
-	values := int32(s.Len())
-	for len(v.Ends) < w.rows {
-		v.Ends = append(v.Ends, values)
-	}
-	s.Append(p.Value)
-	v.Ends = append(v.Ends, values+1)
+	return place{int32(column), int32(v.Strings.Len())}
+}
+
+// addOther gives the next row a pair whose name has no column.
+func (w *writer) addOther(p *logql.Pair) {
+	names, values := &w.vectors[otherNamesColumn], &w.vectors[otherValuesColumn]
+	endRows(names, w.rows)
+	names.AppendBytes(p.Name)
+	endRows(values, w.rows)
+	values.AppendBytes(p.Value)
+	w.size += len(p.Name)
+	w.pairs.other++
 }
 
 // hasRoomForColumn never turns true again for a name, so all of a name's values
@@ -126,20 +135,12 @@ func (w *writer) hasColumnInAnyCase(name []byte) bool {
 	return false
 }
 
-// roughHash is quick, and tells most names apart.
-func roughHash(name []byte) byte {
-	if len(name) == 0 {
-		return 0
-	}
-	return byte(len(name))*37 + name[0]*11 + name[len(name)/2]*5 + name[len(name)-1]
-}
-
 // columnOf returns the column for a name, which it adds if there is room.
 func (w *writer) columnOf(name []byte) int {
 	if len(name) > maxNameBytes {
 		return otherValuesColumn
 	}
-	last := &w.recentNames[roughHash(name)]
+	last := &w.recentNames[pack.Glance(name)>>56]
 	if len(name) > 0 && bytes.Equal(last.name, name) {
 		return last.column
 	}

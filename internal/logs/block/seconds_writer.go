@@ -55,14 +55,6 @@ func (w *secondsWriter) encode(full *openGroup, all []columns.Column) []byte {
 	return pack.Compress(nil, w.plain.B)
 }
 
-// valueAt returns a row's value in a column of metadata, or nothing.
-func valueAt(v *columns.Vector, row int) []byte {
-	if at, next := v.Row(row); at < next {
-		return v.Bytes(at)
-	}
-	return nil
-}
-
 func (w *secondsWriter) findKinds(full *openGroup, all []columns.Column) {
 	w.kinds = resized(w.kinds, full.rows)
 	clear(w.kinds)
@@ -70,7 +62,7 @@ func (w *secondsWriter) findKinds(full *openGroup, all []columns.Column) {
 	w.listed = w.listed[:0]
 	try := func(column int) {
 		v := &full.vectors[column]
-		if v.Len() > 0 && !pipeline.IsHidden(strings.TrimPrefix(all[column].Name, metadataPrefix)) && w.divideKinds(v) {
+		if v.Strings.Len() > 0 && !pipeline.IsHidden(strings.TrimPrefix(all[column].Name, metadataPrefix)) && w.divideKinds(v) {
 			w.listed = append(w.listed, column)
 		}
 	}
@@ -84,19 +76,19 @@ func (w *secondsWriter) findKinds(full *openGroup, all []columns.Column) {
 
 // divideKinds divides them by a column. If they would be too many, or its values long, it changes nothing and reports false.
 func (w *secondsWriter) divideKinds(v *columns.Vector) bool {
-	var values [maxListedKinds][]byte
+	var values [maxListedKinds]int32
 	var examples [maxListedKinds]int
 	// The parts of each old kind are a chain, whose links count from 1.
 	var firstPart, nextPart [maxListedKinds]uint8
 	parts := uint8(0)
 	w.finer = resized(w.finer, len(w.kinds))
 	for row, kind := range w.kinds {
-		value, link := valueAt(v, row), &firstPart[kind]
-		for *link != 0 && string(values[*link-1]) != string(value) {
+		value, link := v.Index[row], &firstPart[kind]
+		for *link != 0 && values[*link-1] != value {
 			link = &nextPart[*link-1]
 		}
 		if *link == 0 {
-			if parts == maxListedKinds || len(value) > maxNameBytes {
+			if parts == maxListedKinds || len(valueAt(v, row)) > maxNameBytes {
 				return false
 			}
 			values[parts] = value

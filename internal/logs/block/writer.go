@@ -59,8 +59,10 @@ type writer struct {
 
 // buffers is the memory that one writer leaves to the next.
 type buffers struct {
-	groups [2]openGroup
-	text   []byte
+	groups  [2]openGroup
+	text    []byte
+	repeats repeatFinder
+	places  []place // by the numbers of repeats
 	// Only the pipeline uses these.
 	grams     grams.Builder
 	clusterer clusterer
@@ -241,11 +243,7 @@ func (w *writer) endRowGroup(ctx context.Context) error {
 
 // encode empties full.
 func (b *buffers) encode(ctx context.Context, e *columns.Encoder, level pack.Level, full *openGroup, all []columns.Column) (g rowGroup, err error) {
-	for i := range all {
-		if all[i].Shape != columns.Required {
-			endRows(&full.vectors[i], full.rows)
-		}
-	}
+	b.endColumns(full, all)
 	shared := &full.vectors[sharedColumn].Strings
 	shared.Data = append(shared.Data, full.shared.Data...)
 	shared.Offsets = append(shared.Offsets, full.shared.Offsets...)
@@ -271,6 +269,15 @@ func (b *buffers) encode(ctx context.Context, e *columns.Encoder, level pack.Lev
 	g.Encoded, err = e.Encode(ctx, all, level, full.vectors)
 	shrink(full.vectors)
 	return g, err
+}
+
+// endColumns gives all rows to the columns of metadata.
+func (b *buffers) endColumns(full *openGroup, all []columns.Column) {
+	endRows(&full.vectors[otherNamesColumn], full.rows)
+	endRows(&full.vectors[otherValuesColumn], full.rows)
+	for i := firstMetadata; i < len(all); i++ {
+		b.clusterer.dropRepeats(&full.vectors[i], full.rows)
+	}
 }
 
 func (w *writer) writeRowGroup(g rowGroup) error {

@@ -1,6 +1,7 @@
 package signaltest
 
 import (
+	"syscall"
 	"testing"
 	"time"
 )
@@ -23,4 +24,11 @@ func RunPieces(b *testing.B, pieces, rows int, work func(piece int)) {
 		sum += took
 	}
 	b.ReportMetric(float64(sum)/float64(rows), "least-ns/row")
+}
+
+// CPUTime returns what the process has taken, the collector included.
+func CPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
