@@ -134,14 +134,15 @@ func (s *shredder) columnOf(p *pair) byte {
 }
 
 // shred adds a row to the attribute columns among vectors, and to terms, and returns the size of its
-// attributes. It leaves behind the columns for which the row has no value.
-func (s *shredder) shred(attributes []byte, vectors []columns.Vector, row int, terms *columns.Terms) (size int) {
+// attributes and the sum of their hashes. It leaves behind the columns for which the row has no value.
+func (s *shredder) shred(attributes []byte, vectors []columns.Vector, row int, terms *columns.Terms, i *identifier) (size int, sum uint64) {
 	order := &vectors[orderColumn].Strings
 	other := &vectors[otherAttributesColumn].Strings
 	r := pairReader{rest: attributes}
 	for r.next() {
 		size += r.size()
 		terms.Add(r.term())
+		sum += i.ofPair(&r.pair)
 		column := s.columnOf(&r.pair)
 		v := &vectors[column]
 		if column == 0 || len(v.Ends) > row { // a span may repeat a key
@@ -160,7 +161,7 @@ func (s *shredder) shred(attributes []byte, vectors []columns.Vector, row int, t
 	}
 	order.End()
 	other.End()
-	return size
+	return size, sum
 }
 
 // skipTo gives a column empty rows until it has so many.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -83,6 +84,8 @@ type blockWriter struct {
 	manifest   manifest
 	contents   signal.Contents
 	operations directoryWriter
+	// named has the last row group of each service, operation and kind in the open part of that, by a keyed hash.
+	named      map[uint64]int
 	origins    originWriter
 	partTenant *tenant // of the first row of the directories' open parts
 	owner      []byte
@@ -99,9 +102,11 @@ type blockWriter struct {
 	first   *tenant
 	size    int // of its rows, and of the origins that they brought
 	longest time.Duration
-	named   map[uint64]struct{} // a keyed hash of each service, operation and kind
-	terms   map[uint64]struct{}
+	terms   columns.Terms
 	tags    *tagGatherer
+	// Of the last row's origin.
+	place    int32
+	ofOrigin uint64
 }
 
 func newBlockWriter(out signal.BlockWriter, attributes []attribute, groupBytes int) *blockWriter {
@@ -115,8 +120,8 @@ func newBlockWriter(out signal.BlockWriter, attributes []attribute, groupBytes i
 	return &blockWriter{
 		out: out, file: file, groupBytes: groupBytes, shredder: newShredder(attributes),
 		manifest: manifest{Version: blockVersion, Uses: make([]int64, len(attributes))},
-		vectors:  make([]columns.Vector, len(all)), spare: make([]columns.Vector, len(all)), terms: map[uint64]struct{}{},
-		named: map[uint64]struct{}{}, tags: newTagGatherer(groupBytes),
+		vectors:  make([]columns.Vector, len(all)), spare: make([]columns.Vector, len(all)),
+		terms: columns.Terms{Most: math.MaxInt, Bits: termFilterBits}, named: map[uint64]int{}, tags: newTagGatherer(groupBytes),
 	}
 }
 
@@ -178,17 +183,22 @@ func (w *blockWriter) add(r *row) {
 	v[statusColumn].AppendInt(int64(r.Status))
 	v[statusMessageColumn].AppendBytes(r.statusMessage)
 	v[flagsColumn].AppendInt(int64(r.Flags))
-	v[originColumn].AppendInt(int64(w.origins.place(&r.Origin)))
+	if w.group.Rows == 0 || !w.origins.isLast(&r.Origin) {
+		w.place = w.origins.place(&r.Origin)
+		w.ofOrigin = w.identifier.ofOrigin(0, r.Span)
+		w.tags.addOrigin(r)
+	}
+	v[originColumn].AppendInt(int64(w.place))
 	v[restColumn].AppendBytes(r.rest)
-	attributes := w.shredder.shred(r.attributes, v, int(w.group.Rows), &w.tags.terms)
+	attributes, ofPairs := w.shredder.shred(r.attributes, v, int(w.group.Rows), &w.tags.terms, &w.identifier)
 	hashes := &v[len(v)-1]
-	hashes.AppendInt(int64(w.identifier.hashForSQL(r.Span)))
+	hashes.AppendInt(int64(w.identifier.hashForSQL(r.Span, w.ofOrigin, ofPairs)))
 	hashes.EndRow()
 
 	w.addTrace(r.key)
 	w.addNames(r)
 	w.longest = max(w.longest, traceql.Between(r.Start, r.End))
-	w.tags.addBesidesAttributes(r)
+	w.tags.addFields(r)
 	w.group.Include(r.contents())
 	w.size += r.weight(attributes) + w.origins.size() - origins
 }
@@ -202,14 +212,17 @@ func (w *blockWriter) addTrace(key uint64) {
 // addNames indexes the row's service and operation, if they are new to the group.
 func (w *blockWriter) addNames(r *row) {
 	names := xxh3.HashSeed(r.Name, xxh3.HashSeed(r.Service, r.tenant.seed)) + uint64(r.Kind)
-	if _, known := w.named[names]; known {
+	group, known := w.named[names]
+	if known && group == w.groups {
 		return
 	}
-	w.named[names] = struct{}{}
-	w.owner = appendOwner(w.owner[:0], r.tenant.name, r.Service)
-	w.operations.add(w.owner, r.Name, kindName(r.Kind))
+	w.named[names] = w.groups
+	if !known {
+		w.owner = appendOwner(w.owner[:0], r.tenant.name, r.Service)
+		w.operations.add(w.owner, r.Name, kindName(r.Kind))
+	}
 	for _, term := range [...]uint64{termOf(r.tenant.seed, nil, nil), termOf(r.tenant.seed, r.Service, nil), termOf(r.tenant.seed, r.Service, r.Name)} {
-		w.terms[term] = struct{}{}
+		w.terms.Add(term)
 	}
 }
 
@@ -267,13 +280,8 @@ func (w *blockWriter) encodeGroup(ctx context.Context, heavy bool) error {
 // indexGroup ends the open row group in all but the file.
 func (w *blockWriter) indexGroup(tags columns.Sieve) {
 	w.file.AddSieve(string(w.first.name), tags)
-	f := groupFilter{w.group.Keys, w.group.MinTime, w.group.MaxTime, columns.NewBloom(len(w.terms), termFilterBits)}
-	for term := range w.terms {
-		f.Add(term)
-	}
+	f := groupFilter{w.group.Keys, w.group.MinTime, w.group.MaxTime, columns.Bloom(w.terms.Take())}
 	f.write(&w.termIndex)
-	clear(w.terms)
-	clear(w.named)
 	w.manifest.Longest = append(w.manifest.Longest, w.longest)
 	w.longest = 0
 	w.contents.Include(w.group)
@@ -294,6 +302,7 @@ func (w *blockWriter) writeRaw(b []byte) signal.Span {
 func (w *blockWriter) writeDirectories(least int) {
 	if size := w.operations.size(); size >= least {
 		w.manifest.Operations = append(w.manifest.Operations, part{w.writeRaw(w.operations.take(level)), w.groups, int64(size)})
+		clear(w.named)
 	}
 	if size := w.origins.size(); size >= least {
 		w.manifest.Origins = append(w.manifest.Origins, part{w.writeRaw(w.origins.take(level)), w.groups, int64(size)})

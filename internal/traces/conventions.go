@@ -1,10 +1,23 @@
 package traces
 
-import "pail/internal/signal/pack"
+import (
+	"github.com/zeebo/xxh3"
+
+	"pail/internal/signal/pack"
+)
 
 // conventions gives common attribute keys a number of one byte. It is part of
 // the chunk format: to change it, change chunkVersion.
 var conventions = pack.NewVocabulary(conventionalKeys)
+
+// keyHashes has, by number, the seeds with which a value is hashed for its term, and a string by identifier.ofPair.
+var keyHashes = func() (hashes [256]struct{ ofTerm, ofString uint64 }) {
+	for code, key := range conventions.Names {
+		hashes[code].ofTerm = xxh3.Hash(key)
+		hashes[code].ofString = xxh3.HashSeed(key, valueString)
+	}
+	return hashes
+}()
 
 // conventionalKeys are attribute names from OpenTelemetry's semantic conventions, present and past.
 const conventionalKeys = `

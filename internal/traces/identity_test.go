@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
+	"go.opentelemetry.io/collector/pdata/ptrace"
 	"google.golang.org/protobuf/encoding/protowire"
+	"pgregory.net/rapid"
 
 	"pail/internal/base/keys"
 	"pail/internal/columns"
@@ -153,4 +155,27 @@ func TestAnOutlineHasTheHashesThatFormat4sFirstReleaseGave(t *testing.T) {
 	own, err := FindOutlines(t.Context(), s.Scanner("a"), keys.All, []ID{idOf(1)}, AllTime)
 	require.NoError(t, err)
 	require.Equal(t, min(theirs[0].hash, theirs[1].hash), own[0].Spans[0].hash)
+}
+
+func TestTheShortCutsOfAFlushGiveThePlainHashes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		all := drawSpan(t)
+		for range pick(t, 0, 2, 20) {
+			key := pick(t, "a", "a\x00", "k8s.pod.name", "k8s.pod.uid", "k8s.pod.", "z")
+			all.resource().Resource().Attributes().PutStr(key, pick(t, "", "v", string(make([]byte, 200))))
+		}
+		body, err := new(ptrace.ProtoMarshaler).MarshalTraces(all.Traces)
+		require.NoError(t, err)
+		w, err := decodeAnyTime(source, body)
+		require.NoError(t, err)
+		var i identifier
+		require.NoError(t, new(chunk).eachSpan(w.Chunks[0].Data, func(s *Span) {
+			require.Equal(t, i.add(7, s.resource, resourceFields), i.addResource(7, s.resource))
+			for r := (pairReader{rest: s.attributes}); r.next(); {
+				require.Equal(t, r.tag().term(), r.term())
+				speltOut := pair{key: r.key, value: r.value}
+				require.Equal(t, i.ofPair(&speltOut), i.ofPair(&r.pair))
+			}
+		}))
+	})
 }

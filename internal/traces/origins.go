@@ -64,10 +64,14 @@ type lastOrigin struct {
 
 // place returns that of o in its service's list. The bytes of its resource and scope must not change.
 func (w *originWriter) place(o *Origin) int32 {
-	if !w.last.known || !bytes.Equal(w.last.resource, o.resource) || !bytes.Equal(w.last.scope, o.scope) {
+	if !w.isLast(o) {
 		w.last = lastOrigin{o.resource, o.scope, w.lookUp(o), true}
 	}
 	return w.last.place
+}
+
+func (w *originWriter) isLast(o *Origin) bool {
+	return w.last.known && bytes.Equal(w.last.resource, o.resource) && bytes.Equal(w.last.scope, o.scope)
 }
 
 func (w *originWriter) lookUp(o *Origin) int32 {

@@ -5,6 +5,8 @@ import (
 	"math"
 	"strconv"
 
+	"github.com/zeebo/xxh3"
+
 	"pail/internal/columns"
 )
 
@@ -47,16 +49,24 @@ func (t Tag) term() uint64 {
 	return anythingTerm(t.Key)
 }
 
-// term is that of p.tag, which would allocate for a UUID.
+// term is that of p.tag, which would allocate for a UUID, and hash every key.
 func (p *pair) term() uint64 {
+	var spelt [len(uuidText)]byte
+	text := p.bytes
 	switch p.kind {
 	case valueString:
-		return columns.PairTerm(p.key, p.bytes)
 	case valueUUID:
-		text := (*uuid)(p.bytes).text()
-		return columns.PairTerm(p.key, text[:])
+		spelt = (*uuid)(p.bytes).text()
+		text = spelt[:]
+	case valueInt:
+		text = strconv.AppendInt(spelt[:0], int64(p.number), 10)
+	default:
+		return p.tag().term()
 	}
-	return p.tag().term()
+	if p.code == 0 {
+		return columns.PairTerm(p.key, text)
+	}
+	return xxh3.HashSeed(text, keyHashes[p.code].ofTerm)
 }
 
 func wantedTerms(tags []WantedTag) (wanted columns.Wanted) {
@@ -78,6 +88,7 @@ type tagGatherer struct {
 	// origins has the hashes of the resources and scopes whose tags are among the terms. Many rows share each.
 	origins         map[uint64]struct{}
 	resource, scope lastHash
+	plain           uint64 // has a bit for each kind and status that is among the terms
 }
 
 func newTagGatherer(groupBytes int) *tagGatherer {
@@ -90,14 +101,27 @@ func (g *tagGatherer) add(r *row) {
 	for p := (pairReader{rest: r.attributes}); p.next(); {
 		g.terms.Add(p.term())
 	}
-	g.addBesidesAttributes(r)
+	g.addFields(r)
+	g.addOrigin(r)
 }
 
-func (g *tagGatherer) addBesidesAttributes(r *row) {
+// addFields adds what is neither an attribute nor of the origin.
+func (g *tagGatherer) addFields(r *row) {
+	// Most spans have nothing but a kind and a status, of which there are few.
+	if len(r.statusMessage)+len(r.rest) == 0 && uint32(r.Kind|r.Status) < 8 {
+		bit := uint64(1) << (8*r.Kind + r.Status)
+		if g.plain&bit != 0 {
+			return
+		}
+		g.plain |= bit
+	}
 	r.yieldFields(g.addTag)
 	for e := range r.Events() {
 		e.Tags()(g.addTag)
 	}
+}
+
+func (g *tagGatherer) addOrigin(r *row) {
 	if g.isNew(g.resource.of(r.resource, r.tenant.seed)) {
 		r.ResourceTags()(g.addTag)
 	}
@@ -117,6 +141,7 @@ func (g *tagGatherer) isNew(origin uint64) bool {
 // endGroup returns the row group's terms, which the caller must empty.
 func (g *tagGatherer) endGroup() *columns.Terms {
 	clear(g.origins)
+	g.plain = 0
 	g.resource = lastHash{}
 	g.scope = lastHash{}
 	return &g.terms
