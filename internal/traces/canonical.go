@@ -80,10 +80,15 @@ type canonicalizer struct {
 func (c *canonicalizer) finish(f *pack.Fields) { c.malformed = c.malformed || f.Err() != nil }
 
 func (c *canonicalizer) appendFields(b, src []byte, fields []field) []byte {
+	var present uint64 // a bit for each field that the first pass has met
 	for i := range fields {
+		if i > 0 && present&(1<<(fields[i].num&63)) == 0 {
+			continue
+		}
 		start := len(b)
 		f := pack.Message(src)
 		for f.Next() {
+			present |= 1 << (f.Num & 63)
 			if f.Num != fields[i].num {
 				continue
 			}
@@ -180,6 +185,15 @@ func splitPair(src []byte) (key, anyValue []byte, ok bool) {
 func plainText(anyValue []byte) (text []byte, ok bool) {
 	text, rest, ok := cutShortest(anyValue, valueString)
 	return text, ok && len(rest) == 0 && utf8.Valid(text)
+}
+
+// plainInt returns the number of an AnyValue that has nothing but an integer.
+func plainInt(anyValue []byte) (number uint64, ok bool) {
+	if len(anyValue) == 0 || anyValue[0] != valueInt<<3|byte(protowire.VarintType) {
+		return 0, false
+	}
+	number, n := protowire.ConsumeVarint(anyValue[1:])
+	return number, n == len(anyValue)-1
 }
 
 // cutShortest splits off the first field of b, if it has this number, and a length of one or two bytes that could not be shorter.

@@ -144,6 +144,7 @@ func TestASpanIsMeasuredWithItsKeysSpeltOut(t *testing.T) {
 func FuzzAttribute(f *testing.F) {
 	for _, value := range [][]byte{
 		nest(valueString, []byte("v")), nest(valueString, []byte("\xff")), {valueString<<3 | 2, 0x81, 0, 'v'}, {valueInt << 3, 0x81, 0},
+		{valueInt << 3, 7}, {valueInt << 3, 7, valueInt << 3, 8},
 		nest(valueString, []byte("01234567-89ab-cdef-0123-456789abcdef")), slices.Concat(nest(valueString), nest(valueBytes)),
 	} {
 		for _, key := range []string{"url.path", "k\xff"} {

@@ -285,9 +285,17 @@ func (r *request) addAttribute(src []byte) {
 		r.arena = shorten(r.arena, canonical)
 		return
 	}
-	r.arena = appendKey(r.arena, r.text(key))
+	if code := conventions.Number(key); code != 0 {
+		r.arena = append(r.arena, code)
+	} else {
+		r.arena = appendOtherKey(r.arena, r.text(key))
+	}
 	if text, ok := plainText(anyValue); ok {
 		r.arena = appendString(r.arena, text)
+		return
+	}
+	if number, ok := plainInt(anyValue); ok {
+		r.arena = binary.AppendUvarint(append(r.arena, intForm), number)
 		return
 	}
 	r.scratch = r.appendValue(r.scratch[:0], pairValue, anyValue, 0)

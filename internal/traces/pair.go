@@ -35,13 +35,14 @@ type pair struct {
 
 // appendKey appends the first half of an attribute in the short form.
 func appendKey(b, key []byte) []byte {
-	code := conventions.Number(key)
-	b = append(b, code)
-	if code == 0 {
-		b = protowire.AppendBytes(b, validText(key))
+	if code := conventions.Number(key); code != 0 {
+		return append(b, code)
 	}
-	return b
+	return appendOtherKey(b, validText(key))
 }
+
+// appendOtherKey is appendKey for a valid key that has no number.
+func appendOtherKey(b, key []byte) []byte { return protowire.AppendBytes(append(b, 0), key) }
 
 // appendString appends the second half of an attribute, for a valid string.
 func appendString(b, text []byte) []byte {
