@@ -9,6 +9,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
 	"pail/internal/base/round"
 )
 
@@ -69,4 +72,21 @@ func threadTimes() (ran, waited time.Duration) {
 		}
 	}
 	return ran, waited
+}
+
+// coreTimes returns for how long the cores that the process may use have been idle, and have existed. Where the kernel does not say, both are zero.
+func coreTimes() (idle, all time.Duration) {
+	var own unix.CPUSet
+	fs, err := procfs.NewDefaultFS()
+	if err != nil || unix.SchedGetaffinity(0, &own) != nil {
+		return 0, 0
+	}
+	stat, _ := fs.Stat()
+	for core, t := range stat.CPU {
+		if own.IsSet(int(core)) {
+			idle += time.Duration((t.Idle + t.Iowait) * float64(time.Second))
+			all += time.Duration((t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal) * float64(time.Second))
+		}
+	}
+	return idle, idle + all
 }

@@ -155,6 +155,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 		Cores:           cores,
 		CPUTime:         cpuClock(),
 		ThreadTimes:     threadTimes,
+		CoreTimes:       coreTimes,
 		Lateness:        lateness,
 		Stopped:         stopped,
 		Work:            tick.Work,

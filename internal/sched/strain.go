@@ -48,6 +48,9 @@ const (
 	// Waits of one part in fewWaits of the time say nothing. That must be little: an ingester
 	// that runs for a fiftieth of the time has few waits even on full cores, and its doors are the only ones.
 	fewWaits = 16
+	// Threads also wait when work comes in bursts, as it does through a door whose places are all freed by one commit. That
+	// would keep the door shut for ever. So a process is not starved while its cores are idle for one part in spareAt of the time.
+	spareAt = 10
 )
 
 func (t *Task) starvedStrain() float64 {
@@ -57,11 +60,14 @@ func (t *Task) starvedStrain() float64 {
 // starvation follows the kernel's account of the process.
 type starvation struct {
 	threadTimes func() (ran, waited time.Duration) // or nil
+	coreTimes   func() (idle, all time.Duration)   // or nil
+	stopped     func() bool                        // by a quota, which leaves cores idle that it cannot have
 	until       atomic.Int64
 
 	looking     sync.Mutex
 	looked      time.Duration
 	ran, waited time.Duration
+	idle, all   time.Duration // as of the last look, or zero if that had no need of them
 }
 
 func (p *starvation) look(now time.Duration) {
@@ -73,15 +79,31 @@ func (p *starvation) look(now time.Duration) {
 		return
 	}
 	ran, waited := p.threadTimes()
-	if waited-p.waited > (now-p.looked)/fewWaits+starvedAt*max(ran-p.ran, 0) {
+	crowded := waited-p.waited > (now-p.looked)/fewWaits+starvedAt*max(ran-p.ran, 0)
+	switch {
+	case !crowded && !p.lasts(now):
+		p.idle, p.all = 0, 0
+	case p.coresToSpare():
+		p.until.Store(0)
+	case crowded:
 		p.until.Store(int64(now + holdFor))
 	}
 	p.looked, p.ran, p.waited = now, ran, waited
 }
 
+// coresToSpare reports whether the process could have had more CPU since the last look. It does not know that at the first of a spell.
+func (p *starvation) coresToSpare() bool {
+	if p.coreTimes == nil {
+		return false
+	}
+	idleBefore, allBefore := p.idle, p.all
+	p.idle, p.all = p.coreTimes()
+	return allBefore > 0 && p.all > allBefore && (p.idle-idleBefore)*spareAt > p.all-allBefore && !p.stopped()
+}
+
 func (p *starvation) lasts(now time.Duration) bool { return int64(now) < p.until.Load() }
 
-// Starved reports whether the process has lately waited too long for the kernel to run it.
+// Starved reports whether the process has lately waited too long for the kernel to run it, and no core was to spare.
 // Every call looks late then, and a second attempt would only take more of the CPU that it lacks.
 func (s *Scheduler) Starved() bool {
 	if s == nil {

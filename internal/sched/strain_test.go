@@ -36,6 +36,28 @@ func TestSlowRequestsAreAStrainOnlyWhileTheProcessIsStarvedAndOnlyTheHeavyTenant
 	}
 }
 
+// Its writes wait for a slow commit, and its threads wait because they all wake at once.
+func TestAProcessWhoseCoresAreOftenIdleIsNotStarvedUnlessAQuotaStopsIt(t *testing.T) {
+	for _, c := range []struct {
+		idle, stopped float64
+		starved       bool
+	}{{0.5, 0, false}, {0.2, 0, false}, {0.05, 0, true}, {0.5, 0.9, true}} {
+		withBench(t, 2, func(b *bench) {
+			began := time.Now().Add(-time.Second)
+			b.Scheduler = New(Config{
+				Cores: 2, Memory: 1 << 30, Stopped: func() float64 { return c.stopped },
+				ThreadTimes: func() (ran, waited time.Duration) { return time.Since(began) / 10, 2 * time.Since(began) },
+				CoreTimes: func() (idle, all time.Duration) {
+					return time.Duration(c.idle * float64(time.Since(began))), time.Since(began)
+				},
+			})
+			o := b.offer("a", 200, time.Minute, time.Second)
+			assert.Equal(t, c.starved, b.Starved(), c)
+			assert.Equal(t, c.starved, o.refused > 0, c)
+		})
+	}
+}
+
 // The figures are those of an ingester among forty nodes on three cores, while those are full and while they are not.
 func TestAProcessThatHardlyRunsKnowsWhenItsCoresAreFull(t *testing.T) {
 	for times, starved := range map[time.Duration]bool{5: false, 10: true} {
