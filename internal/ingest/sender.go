@@ -131,9 +131,12 @@ func (w *Writer) joining() bool {
 // and at last to itself, so would all that share its cores, and their handshakes, lanes and commits would keep them starved.
 func (w *Writer) starved() bool { return sched.From(w.life).Starved() }
 
-// untilNextHandOver returns how much longer writes are gathered. That is only while this node is short of CPU
+// untilNextHandOver returns how much longer writes are gathered. That is only while this node is starved
 // and commits are slow: a call for each write would then cost much, and save little of the wait. w.mu must be held.
 func (w *Writer) untilNextHandOver() time.Duration {
+	if !w.starved() {
+		return 0
+	}
 	gap := min(8*sched.From(w.life).Lateness(), (w.commits.Latency.Median()-stuckAfter/2)/4, DefaultInterval)
 	return time.Until(w.sender.sent.Add(gap))
 }
