@@ -358,6 +358,8 @@ func (sc *scan) needsDoubts(f *block.Fetched) bool {
 		return false
 	case sel.WholeSeconds, sc.once.size.Load() > manyRemembered:
 		return true
+	case len(sel.Contains)+len(sel.Equals) == 0 && f.HasFields():
+		return true
 	case f.HasShipped():
 		return !sel.HasHints() || !sel.IsWhole()
 	default:

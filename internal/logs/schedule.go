@@ -17,7 +17,7 @@ const (
 	// taskBytes is four times what a task holds, so together they take half of what a query may. On a small node fewer run, and the scan takes longer.
 	taskBytes    = 32 << 20
 	ramp         = 2
-	plansPerMiss = 4
+	tasksPerMiss = 4
 )
 
 // task is a part of a scan that concerns one span of time. It may find more.
@@ -37,7 +37,7 @@ type outcome struct {
 // runTasks runs the tasks that the selection's window still wants, the most
 // useful first. A scan that may stop early begins with one task at a time, and
 // runs one more each time that ramp have ended, which bounds what it wastes.
-// Each block that its hints rule out makes a rare text likelier, so it then asks many more blocks at once.
+// Each block that its hints rule out makes a rare text likelier, so it then runs many more at once.
 func runTasks(ctx context.Context, sel *logql.Selection, queue []task) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -47,7 +47,7 @@ func runTasks(ctx context.Context, sel *logql.Selection, queue []task) (err erro
 		width = min(width, maxTasks)
 	}
 	hasRoom := func() bool {
-		return running < width && (!sel.Limited || running <= ended/ramp || queue[0].plans && running <= plansPerMiss*ruledOut)
+		return running < width && (!sel.Limited || running <= ended/ramp || running <= tasksPerMiss*ruledOut)
 	}
 	outcomes := make(chan outcome, width)
 	for queue = prioritise(queue, sel); ; {

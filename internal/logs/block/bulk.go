@@ -45,11 +45,16 @@ func (r *fetchedRun) withoutDoubts(rows []int32) (sure, doubted []int32) {
 // handOverBulk returns the rows that it leaves, which are the doubts.
 func (d *Decoder) handOverBulk(q *Query, r *fetchedRun, rows []int32, to Receiver) (doubted []int32, err error) {
 	rows, doubted = r.withoutDoubts(rows)
+	return doubted, d.eachKind(q, r, d.inWindow(q, r, rows), to.Single)
+}
+
+// inWindow drops the other rows.
+func (d *Decoder) inWindow(q *Query, r *fetchedRun, rows []int32) []int32 {
 	minTime, maxTime := q.Window.Bounds()
 	if times := d.vectors[timeColumn].Ints; r.minTime < minTime || r.maxTime > maxTime {
 		rows = slices.DeleteFunc(rows, func(row int32) bool { return times[row] < minTime || times[row] > maxTime })
 	}
-	return doubted, d.eachKind(q, r, rows, to.Single)
+	return rows
 }
 
 // eachKind visits batches of some rows, each of one kind.

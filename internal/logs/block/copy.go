@@ -150,6 +150,12 @@ func (o *Output) copyRowGroup(ctx context.Context, c *cursor, ids *columns.Strin
 			return false, fmt.Errorf("read the filters of a log block: %w", err)
 		}
 	}
+	if err := w.pipeline.Drain(ctx); err != nil { // which has the use of w.fields
+		return false, err
+	}
+	if g.filters[fieldsKind], err = w.fields.fieldsOf(ctx, c, g.filters[fieldsKind]); err != nil {
+		return false, err
+	}
 	origins, err := c.readOrigins(ctx)
 	if err != nil {
 		return false, err
@@ -187,6 +193,9 @@ func (held *heldSheet) read(ctx context.Context, f *File, sheets []sheet, rowGro
 
 // filter returns one filter of c's row group.
 func (c *cursor) filter(ctx context.Context, kind int) ([]byte, error) {
+	if c.file.filters[kind] == nil {
+		return nil, nil
+	}
 	rowGroup := c.run().rowGroup
 	return c.sheets[kind].read(ctx, c.file, c.file.sheets[kind], rowGroup, c.file.filters[kind][rowGroup])
 }

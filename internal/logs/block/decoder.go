@@ -27,6 +27,10 @@ type Decoder struct {
 	// The parts of a row that batches get.
 	lines, shared bool
 	metadata      []int // columns
+	parsed        bool
+	// fields are in the vectors after the block's own. plain is a buffer for them.
+	fields *fields
+	plain  []byte
 
 	// sharedPairs holds the entries of sharedColumn that have been parsed, and
 	// sharedOf says where each lies.
@@ -88,6 +92,7 @@ func (d *Decoder) trim() {
 // begin moves to a row group, of which nothing is decoded yet.
 func (d *Decoder) begin(f *File, pages *columns.Pages) {
 	d.file, d.pages = f, pages
+	d.fields = nil
 	shrink(d.vectors)
 	d.vectors, d.decoded = resized(d.vectors, len(f.names)), resized(d.decoded, len(f.names))
 	clear(d.decoded)
@@ -97,6 +102,7 @@ func (d *Decoder) begin(f *File, pages *columns.Pages) {
 func (d *Decoder) release() {
 	d.file = nil
 	d.pages = nil
+	d.fields = nil
 	clear(d.sharedOf[:cap(d.sharedOf)])
 }
 
@@ -131,6 +137,7 @@ func (d *Decoder) decode(wanted ...int) error {
 // prepare decodes the columns that were read, for batches that have all of them.
 func (d *Decoder) prepare(read []int) error {
 	d.lines, d.shared, d.metadata = false, false, d.metadata[:0]
+	d.parsed = false
 	for _, column := range read {
 		if d.isEmpty(column) && column > lineColumn {
 			continue
@@ -236,6 +243,7 @@ func (d *Decoder) sharedAt(row int) ([]logql.Pair, error) {
 func (d *Decoder) gather(rows []int32) (b *logql.Batch, err error) {
 	b = &d.batch
 	b.Shared, b.Times, b.Lines, b.Pairs, b.Ends = nil, resized(b.Times, len(rows)), b.Lines[:0], b.Pairs[:0], b.Ends[:0]
+	b.Parsed = d.parsed
 	times, lines := d.vectors[timeColumn].Ints, &d.vectors[lineColumn].Strings
 	for i, row := range rows {
 		b.Times[i] = times[row]
@@ -261,9 +269,14 @@ func (d *Decoder) appendPairs(pairs []logql.Pair, metadata []int, row int) []log
 	for _, column := range metadata {
 		v := &d.vectors[column]
 		for i, end := v.Row(row); i < end; i++ {
-			name := d.file.names[column]
-			if column == otherValuesColumn {
+			var name []byte
+			switch own := len(d.file.names); {
+			case column >= own:
+				name = d.fields.names[column-own]
+			case column == otherValuesColumn:
 				name = d.vectors[otherNamesColumn].Bytes(i)
+			default:
+				name = d.file.names[column]
 			}
 			pairs = append(pairs, logql.Pair{Name: name, Value: v.Bytes(i)})
 		}

@@ -70,6 +70,11 @@ func (f *Fetched) FindDoubts(ctx context.Context, rivals *Rivals) error {
 		f.runs[i].compared = true
 		rows += f.runs[i].end - f.runs[i].first
 	}
+	if f.query.TakesFields { // they decide which columns are read
+		if err := f.readFields(ctx); err != nil {
+			return err
+		}
+	}
 	leave, err := rivals.Room(ctx, doubtBytes*int64(rows))
 	if err != nil {
 		return err

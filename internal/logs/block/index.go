@@ -19,16 +19,19 @@ const indexName = "pail.logs.index"
 var directories atomic.Uint64
 
 var (
-	indexFormat = wire.Format{Magic: "logs", Version: 2}
+	indexFormat = wire.Format{Magic: "logs", Version: 3}
+	// Before format 5, a block has no fieldsKind.
+	threeKindsFormat = wire.Format{Magic: "logs", Version: 2}
 	// Before format 4, a block has no secondsKind.
 	twoKindsFormat = wire.Format{Magic: "logs", Version: 1}
 )
 
-// The kinds of filter that each row group has. Its lists of seconds are stored as they are.
+// The kinds of filter that each row group has. Its lists of seconds and its fields are stored as they are.
 const (
 	wordFilter = iota
 	idFilter
 	secondsKind
+	fieldsKind
 	filterKinds
 )
 
@@ -82,6 +85,8 @@ func readDirectory(f columns.File) (*directory, int64, error) {
 	format, kinds := indexFormat, filterKinds
 	if twoKindsFormat.Begins(encoded) {
 		format, kinds = twoKindsFormat, secondsKind
+	} else if threeKindsFormat.Begins(encoded) {
+		format, kinds = threeKindsFormat, fieldsKind
 	}
 	if err == nil {
 		err = format.Open(encoded, func(r *wire.Reader) {
@@ -112,7 +117,7 @@ func (x *directory) isUnsorted(rowGroup int) bool {
 }
 
 func (x *directory) memory() int64 {
-	bytes := int64(121*len(x.pairBytes) + 64*len(x.names))
+	bytes := int64(137*len(x.pairBytes) + 64*len(x.names))
 	for i := range x.sections {
 		s := &x.sections[i]
 		bytes += int64(unsafe.Sizeof(*s)) + int64(len(s.first.Tenant)+len(s.last.Tenant))

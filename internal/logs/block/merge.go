@@ -130,7 +130,7 @@ func Merge(ctx context.Context, inputs []signal.Block, horizonOf func(tenant str
 }
 
 func (m *merge) run(ctx context.Context, inputs []signal.Block) error {
-	m.out = Output{Sink: &m.sink, level: levelFor(inputs)}
+	m.out = Output{Sink: &m.sink, level: levelFor(inputs), parses: true}
 	defer m.out.Stop(ctx)
 	for _, b := range inputs {
 		m.out.unknown = max(m.out.unknown, signal.ArrivalsOf(b).Unknown)

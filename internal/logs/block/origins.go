@@ -335,7 +335,7 @@ func (f Fetched) eachGroup(ctx context.Context, d *Decoder, borrow func(int64) e
 				return err
 			}
 		}
-		rows, err := d.candidates(ctx, f.query, r.selected)
+		rows, err := d.candidates(ctx, f.query, r.selected, true)
 		if err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ type Output struct {
 	Sink     signal.BlockSink
 	unknown  int64 // see signal.Arrivals
 	level    pack.Level
+	parses   bool // the fields of JSON, which a flush only says are due
 	current  *writer
 	unsorted bool
 }
@@ -50,6 +51,7 @@ func (o *Output) open(ctx context.Context) (*writer, error) {
 		o.current = newWriter(o.Sink.NewBlock(ctx))
 		o.current.unknown = o.unknown
 		o.current.level = o.level
+		o.current.parses = o.parses
 		o.current.filterBytes = filterBytes(ctx)
 		o.current.sizes = sizesIn(ctx)
 	}

@@ -42,7 +42,7 @@ func Purge(ctx context.Context, b signal.Block, others []signal.Block, erasers m
 }
 
 func purgeBlock(ctx context.Context, b signal.Block, j *judge, sink signal.BlockSink) error {
-	out := Output{Sink: sink, unknown: signal.ArrivalsOf(b).Unknown}
+	out := Output{Sink: sink, unknown: signal.ArrivalsOf(b).Unknown, parses: true}
 	p := purge{judge: j, out: out, strays: out}
 	defer p.out.Stop(ctx)
 	defer p.strays.Stop(ctx)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"pail/internal/base/round"
 	"pail/internal/columns"
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
@@ -19,6 +20,8 @@ type Fetched struct {
 	*Stretch
 	runs  []fetchedRun
 	pages []columns.Pages
+	// lean has the row groups whose pages lack the lines.
+	lean []int
 }
 
 // fetchedRun has its hits if they are known. If not, its row group was read.
@@ -31,6 +34,7 @@ type fetchedRun struct {
 	doubts   []doubt
 	keepAs   string        // see sortedName
 	seconds  []secondsList // stand for its rows in place of hits, if there are any
+	fields   *fields       // stand for the lines of its parsed rows, unless they are nil
 }
 
 // Open lists the runs of s that the query's window still wants. It reads no rows.
@@ -51,22 +55,48 @@ func (s *Stretch) Open(ctx context.Context) (f Fetched, err error) {
 
 // Read fetches the row groups of the runs whose hits are not known, unless it has. It must come before Scan or EachGroup.
 func (f *Fetched) Read(ctx context.Context) error {
+	if !f.query.testsFields() || !f.HasFields() {
+		return f.readAll(ctx)
+	}
+	return round.Each(ctx, []func(context.Context) error{f.readAll, f.readFields}, 2, func(ctx context.Context, read func(context.Context) error) error {
+		return read(ctx)
+	})
+}
+
+func (f *Fetched) readAll(ctx context.Context) error {
 	return f.readOnly(ctx, func(*fetchedRun) bool { return true })
 }
 
 // readOnly is Read for some of the runs.
 func (f *Fetched) readOnly(ctx context.Context, wanted func(*fetchedRun) bool) error {
-	var rowGroups []int
+	var whole, lean []int
 	for i := range f.runs {
-		if r := &f.runs[i]; !r.known && wanted(r) && pagesOf(f.pages, r.rowGroup) == nil {
-			rowGroups = append(rowGroups, r.rowGroup)
+		r := &f.runs[i]
+		if r.known || !wanted(r) {
+			continue
+		}
+		isRead, needsLines := pagesOf(f.pages, r.rowGroup) != nil, f.needsLines(r)
+		if needsLines && (!isRead || slices.Contains(f.lean, r.rowGroup)) {
+			whole = append(whole, r.rowGroup)
+		} else if !isRead {
+			lean = append(lean, r.rowGroup)
 		}
 	}
+	isWhole := func(rowGroup int) bool { return slices.Contains(whole, rowGroup) }
+	lean = slices.DeleteFunc(lean, isWhole)
+	f.lean = append(slices.DeleteFunc(slices.Clone(f.lean), isWhole), lean...)
+	if err := f.readColumns(ctx, whole, f.columns); err != nil || len(lean) == 0 {
+		return err
+	}
+	return f.readColumns(ctx, lean, withoutLines(f.columns))
+}
+
+func (f *Fetched) readColumns(ctx context.Context, rowGroups, read []int) error {
 	if len(rowGroups) == 0 {
 		return nil
 	}
 	slices.Sort(rowGroups)
-	pages, err := f.file.file.Revisit(ctx, slices.Compact(rowGroups), f.columns)
+	pages, err := f.file.file.Revisit(ctx, slices.Compact(rowGroups), read)
 	f.pages = append(f.pages, pages...)
 	return err
 }
@@ -121,8 +151,9 @@ func (f Fetched) moveTo(d *Decoder, rowGroup int) bool {
 	return true
 }
 
+// pagesOf returns the last that were read of a row group, or nil.
 func pagesOf(pages []columns.Pages, rowGroup int) *columns.Pages {
-	for i := range pages {
+	for i := range slices.Backward(pages) {
 		if pages[i].Group == rowGroup {
 			return &pages[i]
 		}
@@ -138,15 +169,22 @@ func (f Fetched) scanRun(ctx context.Context, d *Decoder, r fetchedRun, to Recei
 		return r.handOverHits(f.query, to)
 	}
 	f.moveTo(d, r.rowGroup)
-	rows, err := d.candidates(ctx, f.query, r.selected)
+	rows, err := d.candidates(ctx, f.query, r.selected, f.needsLines(&r))
+	if err == nil && r.fields != nil && f.query.TakesFields {
+		rows, err = f.handOverParsed(d, &r, rows, to)
+	} else if err == nil && r.fields != nil {
+		rows, err = d.keepPassing(ctx, f.query, &r, rows)
+	}
 	if err == nil && len(rows) > 0 {
 		err = d.prepare(f.columns[1:]) // the first is groupColumn, which a bulk does not need
 	}
 	if err != nil {
 		return err
 	}
-	if err := f.remember(d, r.selected, rows); err != nil {
-		return err
+	if r.fields == nil { // or these are not all of its candidates
+		if err := f.remember(d, r.selected, rows); err != nil {
+			return err
+		}
 	}
 	if r.keepAs != "" {
 		if kept, err := f.keepSorted(ctx, d, &r, rows); err != nil {
@@ -168,8 +206,8 @@ func (f Fetched) scanRun(ctx context.Context, d *Decoder, r fetchedRun, to Recei
 }
 
 // candidates returns the rows of a run that may pass the query's hints, and
-// decodes only the columns which the hints name.
-func (d *Decoder) candidates(ctx context.Context, q *Query, r selected) (rows []int32, err error) {
+// decodes only the columns which the hints name. Without the lines, the only hints about them are clues of fields, which it ignores.
+func (d *Decoder) candidates(ctx context.Context, q *Query, r selected, hasLines bool) (rows []int32, err error) {
 	d.rows = appendRange(d.rows[:0], r.first, r.end)
 	rows = d.rows
 	if len(r.matchers) > 0 {
@@ -192,7 +230,7 @@ func (d *Decoder) candidates(ctx context.Context, q *Query, r selected) (rows []
 			rows = keepContaining(rows, &d.vectors[lineColumn].Strings, []byte(needle))
 		}
 	}
-	for i := 0; i < len(q.Clues) && len(rows) > 0; i++ {
+	for i := 0; hasLines && i < len(q.Clues) && len(rows) > 0; i++ {
 		rows, err = d.keepClued(ctx, rows, r, q.Clues[i])
 	}
 	return rows, err

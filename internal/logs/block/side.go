@@ -27,7 +27,7 @@ func (c *comparison) sideOf(ctx context.Context, r *fetchedRun) (*side, error) {
 	}
 	if c.own.pages == nil || c.own.pages.Group != r.rowGroup {
 		if pagesOf(c.pages, r.rowGroup) == nil {
-			if err := c.Read(ctx); err != nil {
+			if err := c.readAll(ctx); err != nil {
 				return nil, err
 			}
 		}

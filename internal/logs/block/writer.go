@@ -45,6 +45,7 @@ type writer struct {
 	filterBytes int
 	sizes       Sizes
 	level       pack.Level
+	parses      bool // see Output
 	unsorted    bool // is said of the open row group
 	rowGroups   int  // that have ended, though some may be in the pipeline
 	// footerBytes is about what the footer would take if the block ended now, and
@@ -68,6 +69,7 @@ type buffers struct {
 	clusterer clusterer
 	seconds   secondsWriter
 	twins     twinFinder
+	fields    fieldsWriter
 }
 
 // openGroup holds a row group while it is filled and encoded.
@@ -183,7 +185,7 @@ func (w *writer) finishSection() (Section, []byte, error) {
 
 // measureFooter leaves out the last section, which a block may add to its bound.
 func (w *writer) measureFooter() {
-	const rowGroupBytes = 27 + 16 // in the directory, and in the index of origins
+	const rowGroupBytes = 33 + 16 // in the directory, and in the index of origins
 	directory := w.sectionsBytes + int64(rowGroupBytes*w.rowGroups)
 	w.footerBytes = w.file.FooterBytes() + int64(base64.StdEncoding.EncodedLen(int(directory)))
 }
@@ -225,7 +227,7 @@ func (w *writer) endRowGroup(ctx context.Context) error {
 	all := w.file.Columns()
 	var g rowGroup
 	encode := func(ctx context.Context, e *columns.Encoder) (err error) {
-		g, err = w.encode(ctx, e, w.level, full, all)
+		g, err = w.encode(ctx, e, w.level, w.parses, full, all)
 		return err
 	}
 	if err := w.pipeline.Add(ctx, encode, func() error { return w.writeRowGroup(g) }); err != nil {
@@ -242,7 +244,7 @@ func (w *writer) endRowGroup(ctx context.Context) error {
 }
 
 // encode empties full.
-func (b *buffers) encode(ctx context.Context, e *columns.Encoder, level pack.Level, full *openGroup, all []columns.Column) (g rowGroup, err error) {
+func (b *buffers) encode(ctx context.Context, e *columns.Encoder, level pack.Level, parses bool, full *openGroup, all []columns.Column) (g rowGroup, err error) {
 	b.endColumns(full, all)
 	shared := &full.vectors[sharedColumn].Strings
 	shared.Data = append(shared.Data, full.shared.Data...)
@@ -258,6 +260,13 @@ func (b *buffers) encode(ctx context.Context, e *columns.Encoder, level pack.Lev
 	}
 	g.filters = b.makeFilters(full, all)
 	g.filters[secondsKind] = seconds
+	if lines := &full.vectors[lineColumn].Strings; parses {
+		if g.filters[fieldsKind], err = b.fields.encode(ctx, lines, shared.Data); err != nil {
+			return g, err
+		}
+	} else if hasJSON(lines) {
+		g.filters[fieldsKind] = fieldsDue
+	}
 	g.traits = full.traits | traitsOf(full.vectors[lineColumn].Strings.Data)
 	full.traits = 0
 	g.pairBytes = full.pairs.bytes()

@@ -6,6 +6,7 @@ package logql
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"pail/internal/logs/logql/pipeline"
@@ -57,7 +58,36 @@ type scan struct {
 // worker is what each goroutine of a scan has to itself.
 type worker struct {
 	pipeline *pipeline.Pipeline
-	row      pipeline.Row
+	// afterParsing is for batches that are Parsed.
+	afterParsing *pipeline.Pipeline
+	row          pipeline.Row
+}
+
+// newWorker returns one whose pipelines read some names too. It has one for Parsed batches only if the selection TakesFields.
+func (s *scan) newWorker(ctx context.Context, names []string) (w worker, err error) {
+	compile := func(stages []syntax.Stage) (*pipeline.Pipeline, error) {
+		p, err := pipeline.Compile(stages)
+		if err != nil {
+			return nil, err
+		}
+		p.Read(names...)
+		return p, sched.TaskOf(ctx).Borrow(p.Bytes)
+	}
+	if w.pipeline, err = compile(s.stages); err != nil {
+		return w, err
+	}
+	rest, ok := pipeline.WithoutJSON(s.stages)
+	if ok && s.selection.TakesFields && !w.pipeline.ReadsAll && !slices.ContainsFunc(w.pipeline.Reads, pipeline.MayBeRenamed) {
+		w.afterParsing, err = compile(rest)
+	}
+	return w, err
+}
+
+func (w *worker) pipelineOf(b *Batch) *pipeline.Pipeline {
+	if b.Parsed {
+		return w.afterParsing
+	}
+	return w.pipeline
 }
 
 // run passes one row of the batch through the pipeline. If narrow, it may then lack the labels that the pipeline does not read.
@@ -68,9 +98,9 @@ func (w *worker) run(b *Batch, i int, narrow bool) (kept bool, err error) {
 	}
 	w.row.Reset(b.Times[i], line, b.Metadata(i))
 	if narrow {
-		kept = w.pipeline.RunNarrow(&w.row)
+		kept = w.pipelineOf(b).RunNarrow(&w.row)
 	} else {
-		kept = w.pipeline.Run(&w.row)
+		kept = w.pipelineOf(b).Run(&w.row)
 	}
 	return kept, w.row.Err()
 }
@@ -80,19 +110,13 @@ func (w *worker) run(b *Batch, i int, narrow bool) (kept bool, err error) {
 func collect[C interface {
 	consume(context.Context, *Batch) error
 }](ctx context.Context, s *scan, names []string, newCollector func(worker) C) ([]C, error) {
-	compile := func() (*pipeline.Pipeline, error) {
-		p, err := pipeline.Compile(s.stages)
-		if err != nil {
-			return nil, err
-		}
-		p.Read(names...)
-		return p, sched.TaskOf(ctx).Borrow(p.Bytes)
-	}
-	first, err := compile()
+	ready, err := s.newWorker(ctx, names)
 	if err != nil {
 		return nil, err
 	}
-	sel := &s.selection
+	sel, first := &s.selection, ready.pipeline
+	sel.TakesFields = ready.afterParsing != nil
+	sel.LinesBesideFields = sel.TakesFields && (sel.Lines || ready.afterParsing.ReadsLine)
 	sel.Contains, sel.Equals, sel.Metadata = first.Contains, first.Equals, first.Reads
 	sel.Clues = first.Clues
 	sel.OnlyLengths = sel.OnlyLengths && !first.ReadsLine && !first.MakesLabels
@@ -104,14 +128,14 @@ func collect[C interface {
 	err = s.source.Scan(ctx, sel, func() Consumer {
 		mu.Lock()
 		defer mu.Unlock()
-		p := first
+		w := ready
 		if len(collectors) > 0 {
 			var err error
-			if p, err = compile(); err != nil {
+			if w, err = s.newWorker(ctx, names); err != nil {
 				return func(context.Context, *Batch) error { return err }
 			}
 		}
-		c := newCollector(worker{pipeline: p})
+		c := newCollector(w)
 		collectors = append(collectors, c)
 		return c.consume
 	})

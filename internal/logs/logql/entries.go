@@ -100,6 +100,7 @@ func (s *scan) entries(ctx context.Context) ([]byte, error) {
 	sel := &s.selection
 	sel.Lines, sel.AllMetadata, sel.Limited, sel.Backward = true, true, true, s.backward
 	sel.Ordered = true
+	sel.FieldTests = pipeline.FieldTests(s.stages)
 	t := &top{scan: s}
 	_, err := collect(ctx, s, nil, func(w worker) *finder {
 		return &finder{top: t, worker: w, memory: signal.Tab{Charge: s.source.Charge}}

@@ -57,6 +57,7 @@ func (l labelled) Streams(ctx context.Context, sel *Selection, found func(labels
 func (l labelled) Scan(ctx context.Context, sel *Selection, newConsumer func() Consumer) error {
 	sel.Equals = slices.DeleteFunc(slices.Clone(sel.Equals), func(l labels.Label) bool { return signal.IsDisplaced(l.Name) })
 	sel.Clues = slices.DeleteFunc(slices.Clone(sel.Clues), func(c pipeline.Clue) bool { return signal.IsDisplaced(c.Field) })
+	sel.FieldTests = slices.DeleteFunc(slices.Clone(sel.FieldTests), func(t pipeline.FieldTest) bool { return signal.IsDisplaced(t.Name) })
 	for _, name := range sel.Metadata {
 		if stored := signal.StoredName(name); stored != name && !slices.Contains(sel.Metadata, stored) {
 			sel.Metadata = append(slices.Clip(sel.Metadata), stored)

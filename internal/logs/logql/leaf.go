@@ -180,29 +180,14 @@ func fromPartial(a *syntax.RangeAggregation, f fold, p partial) float64 {
 
 // fromValues reorders them.
 func fromValues(a *syntax.RangeAggregation, values []float64) float64 {
-	slices.Sort(values) // which also makes rounding independent of how they came
-	switch a.Op {
-	case "quantile_over_time":
+	if a.Op == "quantile_over_time" {
 		return quantile(a.Quantile, values)
-	case "stddev_over_time":
+	}
+	slices.Sort(values) // which makes rounding independent of how they came
+	if a.Op == "stddev_over_time" {
 		return math.Sqrt(variance(values))
 	}
 	return variance(values)
-}
-
-// quantile interpolates between the two nearest of some sorted values.
-func quantile(q float64, values []float64) float64 {
-	switch {
-	case math.IsNaN(q):
-		return q
-	case q < 0 || q > 1:
-		return math.Copysign(math.Inf(1), q)
-	}
-	rank, weight := math.Modf(q * float64(len(values)-1))
-	if weight == 0 {
-		return values[int(rank)]
-	}
-	return values[int(rank)]*(1-weight) + values[int(rank)+1]*weight
 }
 
 func variance(values []float64) float64 {

@@ -67,6 +67,10 @@ type Selection struct {
 	// WholeSeconds says that rows are only counted, by some labels, in windows that end on whole seconds.
 	// A row may then be given any time after the last whole second, up to the next.
 	WholeSeconds bool
+	// TakesFields says that a batch may be Parsed. LinesBesideFields says that it must have its lines even then.
+	TakesFields, LinesBesideFields bool
+	// FieldTests let storage leave out rows that have no copies. They are not set with TakesFields.
+	FieldTests []pipeline.FieldTest
 	// AllMetadata says that all structured metadata is needed. Otherwise only the
 	// names in Metadata are, which include those of Equals. More may be given.
 	AllMetadata bool
@@ -170,6 +174,9 @@ type Batch struct {
 	Times []int64
 	// Sorted says that they never fall, and that there are no Lines.
 	Sorted bool
+	// Parsed says that the json stage succeeds on every row, and that the fields which it finds, of the names in
+	// Selection.Metadata, are among the pairs. Any stored pair of the same name counts instead.
+	Parsed bool
 	// Lengths has that of each line of a Sorted batch, if Selection.Lines.
 	Lengths []uint32
 	// Lines holds each row's line. It may be empty unless Selection.Lines.
@@ -193,7 +200,7 @@ func (b *Batch) Arrival() int64 {
 
 // Only returns the rows that are wanted. It asks once about each, in order.
 func (b *Batch) Only(wanted func(row int) bool) *Batch {
-	part := &Batch{Stream: b.Stream, Group: b.Group, Shared: b.Shared}
+	part := &Batch{Stream: b.Stream, Group: b.Group, Shared: b.Shared, Parsed: b.Parsed}
 	for row, t := range b.Times {
 		if !wanted(row) {
 			continue

@@ -128,9 +128,10 @@ func (t *table) cellOf(series int32, s slice) (int32, error) {
 	return t.latest[series], t.memory.Add(bytes)
 }
 
+const valueBytes, listBytes = 12, 32 // with room to grow
+
 // put adds some rows. Under foldValues they must be one.
 func (t *table) put(series int32, s slice, p partial) error {
-	const valueBytes, listBytes = 12, 32 // with room to grow
 	i, err := t.cellOf(series, s)
 	if err != nil {
 		return err
@@ -205,14 +206,32 @@ func (t *table) absorb(ctx context.Context, encoded []byte, w windows) (err erro
 		}
 		s := slice{int16(first), int16(last)}
 		err := cmp.Or(t.put(ids[series], s, p), yieldSometimes(ctx, i))
-		for more := p.count - 1; t.fold == foldValues && more > 0 && err == nil && r.Err() == nil; more-- {
-			err = t.put(ids[series], s, partial{value: math.Float64frombits(r.Fixed())})
+		if t.fold == foldValues && err == nil {
+			err = t.readValues(r, t.latest[ids[series]], p.count-1)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return replyError(r.Done())
+}
+
+// readValues adds some to a cell that has one.
+func (t *table) readValues(r *wire.Reader, cell int32, count int64) error {
+	if count > int64(len(r.B)/8) {
+		r.Fail()
+		return nil
+	}
+	if err := t.memory.Add(valueBytes * int(count)); err != nil {
+		return err
+	}
+	t.cells[cell].count += count
+	list := &t.values[t.details[cell].time]
+	*list = slices.Grow(*list, int(count))
+	for range count {
+		*list = append(*list, math.Float64frombits(r.Fixed()))
+	}
+	return nil
 }
 
 // yieldSometimes is sched.Yield for turn i of a loop whose turns are short.

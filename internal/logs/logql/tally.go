@@ -19,6 +19,7 @@ func (s *scan) table(ctx context.Context) ([]byte, error) {
 	if !s.grouping.Without && !s.streamsOnly {
 		names = s.grouping.Names
 		s.selection.SomeLabels = true
+		s.selection.TakesFields = s.fold < foldFirst
 	}
 	if s.fold >= foldFirst {
 		s.selection.Ordered = true
@@ -78,8 +79,9 @@ func (t *tally) consume(ctx context.Context, b *Batch) error {
 	t.row.Begin(ctx, b.Stream, b.Shared)
 	// If no label that matters is a row's own, one row finds the series for all,
 	// and if lines do not matter either, it passes or fails for all.
-	oneSeries := !t.pipeline.MakesLabels && (len(b.Pairs) == 0 || !t.grouping.Without && !t.pipeline.ReadsAny(b.Pairs))
-	oneFate := oneSeries && !t.pipeline.ReadsLine
+	stages := t.pipelineOf(b)
+	oneSeries := !stages.MakesLabels && (len(b.Pairs) == 0 || !t.grouping.Without && !stages.ReadsAny(b.Pairs))
+	oneFate := oneSeries && !stages.ReadsLine
 	countRuns := oneFate && t.fold == foldCount
 	first, end := 0, len(b.Times)
 	if b.Sorted {
@@ -106,6 +108,9 @@ func (t *tally) consume(ctx context.Context, b *Batch) error {
 				return err
 			}
 		}
+		if oneFate && foldSum <= t.fold && t.fold <= foldValues {
+			return t.repeatSample(b.Times[i:end])
+		}
 		p := t.sample()
 		if len(b.Lengths) > 0 {
 			p.value = float64(b.Lengths[i])
@@ -114,6 +119,19 @@ func (t *tally) consume(ctx context.Context, b *Batch) error {
 			p.count++
 		}
 		if err := t.table.put(t.series, t.slice, p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// repeatSample adds the present row's value at each of some times.
+func (t *tally) repeatSample(times []int64) error {
+	for _, time := range times {
+		if !t.seek(time) {
+			continue
+		}
+		if err := t.table.put(t.series, t.slice, partial{count: 1, value: t.row.Value, time: time}); err != nil {
 			return err
 		}
 	}

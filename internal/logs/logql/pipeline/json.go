@@ -30,17 +30,19 @@ func jsonParser(s *syntax.JSON) (stage, error) {
 	if len(s.Fields) > 0 {
 		return jsonFields(s.Fields)
 	}
-	return func(r *Row) bool {
-		if r.narrow != nil && r.extractPlain(r.Line) {
-			return true
-		}
-		if !opensWith(r.jsonLine(), "{") {
-			r.mark(jsonError, errNotObject.Error())
-		} else if err := flatten(r, readOnly(r.jsonLine()), "", 0); err != nil {
-			r.mark(jsonError, err.Error())
-		}
+	return parseJSON, nil
+}
+
+func parseJSON(r *Row) bool {
+	if r.narrow != nil && r.extractPlain(r.Line) {
 		return true
-	}, nil
+	}
+	if !opensWith(r.jsonLine(), "{") {
+		r.mark(jsonError, errNotObject.Error())
+	} else if err := flatten(r, readOnly(r.jsonLine()), "", 0); err != nil {
+		r.mark(jsonError, err.Error())
+	}
+	return true
 }
 
 // jsonLine returns the line without the byte order mark that the first of a file may have.

@@ -25,7 +25,7 @@ func (p *Pipeline) CanNarrow() bool { return p.parsers == 1 && !p.ReadsAll }
 
 // needs reports whether a parser must extract a label.
 func (r *Row) needs(name string) bool {
-	return r.narrow == nil || slices.Contains(r.narrow.Reads, name) || name == ErrorLabel || name == DetailsLabel
+	return r.narrow == nil || r.narrow.ReadsAll || slices.Contains(r.narrow.Reads, name) || name == ErrorLabel || name == DetailsLabel
 }
 
 // extractPlain is flatten for the commonest lines, at several times its speed: objects without arrays, other objects, or escapes in
