@@ -16,6 +16,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
+	"pail/internal/cluster/peer"
 	"pail/internal/health"
 	"pail/internal/sched"
 	"pail/internal/shard"
@@ -312,6 +313,7 @@ func (c *Cluster) serveScan(ctx context.Context, r *wire.Reader, reply func([]by
 			return err
 		}
 	}
+	peer.Concluding(ctx)
 	return reply(append(appendFrame(nil, out, nil), answer...))
 }
 

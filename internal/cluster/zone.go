@@ -10,6 +10,7 @@ import (
 
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
+	"pail/internal/cluster/peer"
 	"pail/internal/health"
 	"pail/internal/ingest"
 	"pail/internal/store/catalog"
@@ -129,6 +130,7 @@ func (c *Cluster) serveHand(ctx context.Context, r *wire.Reader, reply func([]by
 	outcome, err := c.Writer.Take(ctx, rows, time.Duration(in.ReceiptAfterNanoseconds), func(held time.Duration) {
 		_ = answer(&calls.Taken{Receipt: true, HeldNanoseconds: int64(held)}) // if the caller has gone, the last answer fails too
 	})
+	peer.Concluding(ctx)
 	switch {
 	case err != nil:
 		return err

@@ -1,13 +1,11 @@
 package peer
 
 import (
-	"context"
 	"net"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"google.golang.org/grpc/credentials"
 
 	"pail/internal/base/socket"
 	"pail/internal/store/commit"
@@ -16,7 +14,7 @@ import (
 // unknownZone labels the bytes of a connection that ended before its peer's zone was known.
 const unknownZone = "unknown"
 
-// Traffic counts the bytes between nodes as they pass the sockets, with TLS and gRPC's framing.
+// Traffic counts the bytes between nodes as they pass the sockets, with TLS and framing.
 // The node that made a connection counts it in both directions, and the other end does not,
 // so a sum over all nodes has each byte once.
 type Traffic struct {
@@ -56,26 +54,27 @@ func (t *Traffic) account(zone string, billed bool) *account {
 	return a
 }
 
-// metered counts a connection from below TLS. A wrapper in the dialer would hide the socket, on which gRPC sets its timeout.
-type metered struct {
-	credentials.TransportCredentials
-	traffic *atomic.Pointer[Traffic]
-	peer    commit.NodeID
-}
-
-func (m metered) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	conn := &meteredConn{Conn: socket.Direct(raw), traffic: m.traffic, peer: m.peer}
-	conn.sent.Add(1) // the preface
-	return m.TransportCredentials.ClientHandshake(ctx, authority, conn)
-}
-
 // meteredConn holds its counts back until its peer's zone is known, which for a new node takes until the next checkpoint.
 type meteredConn struct {
 	net.Conn
+	offerBare      func([]byte) int
 	traffic        *atomic.Pointer[Traffic]
 	peer           commit.NodeID
 	account        atomic.Pointer[account]
 	sent, received atomic.Int64 // and not yet in the account
+}
+
+func newMeteredConn(raw net.Conn, traffic *atomic.Pointer[Traffic], peer commit.NodeID) *meteredConn {
+	c := &meteredConn{Conn: socket.Direct(raw), offerBare: socket.Offer(raw), traffic: traffic, peer: peer}
+	c.sent.Add(1) // the preface
+	return c
+}
+
+func (c *meteredConn) offer(p []byte) int {
+	n := c.offerBare(p)
+	c.sent.Add(int64(n))
+	c.settle()
+	return n
 }
 
 func (c *meteredConn) Read(p []byte) (int, error) {

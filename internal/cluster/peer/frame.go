@@ -1,0 +1,114 @@
+package peer
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"math"
+)
+
+// A message crosses in pieces, between which those of other calls may come. Each piece follows
+// a header, which has the message's kind, the number of its call, and how many of its bytes are left.
+const (
+	headerBytes  = 1 + 8 + 4
+	pieceBytes   = 56 << 10
+	mostMessage  = math.MaxInt32
+	sizeFieldLen = 8
+)
+
+// kind says what a message means.
+type kind byte
+
+const (
+	data      kind = iota // a request or a reply
+	asksRoom              // for a large one, whose size follows
+	hasRoom               // answers that
+	gaveUp                // the caller has gone
+	ping                  // asks for a pong, and belongs to no call
+	pong                  // answers that
+	wrongNode             // another process has the address
+	succeeded             // the handler has returned
+	failed                // plus the refusal.Class of the error, whose text follows
+)
+
+var (
+	errMalformed = errors.New("a message between nodes is malformed")
+	errTooLarge  = errors.New("a message between nodes may have 2 GiB at most")
+)
+
+type header struct {
+	kind kind
+	call uint64
+	left int
+}
+
+func (h header) appendTo(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(append(b, byte(h.kind)), h.call)
+	return binary.BigEndian.AppendUint32(b, uint32(h.left))
+}
+
+// sizeOf returns the body of the message that asks room for another.
+func sizeOf(message []byte) []byte { return binary.BigEndian.AppendUint64(nil, uint64(len(message))) }
+
+type message struct {
+	kind kind
+	call uint64
+	body []byte
+}
+
+// assembler puts the messages of one connection together.
+type assembler struct {
+	from   io.Reader
+	header [headerBytes]byte
+	// wanted returns where the call keeps the part of a message that has come, or nil if the call has ended.
+	wanted func(header) *[]byte
+}
+
+// next returns the next message that is whole and wanted.
+func (a *assembler) next() (message, error) {
+	for {
+		if _, err := io.ReadFull(a.from, a.header[:]); err != nil {
+			return message{}, err
+		}
+		left := binary.BigEndian.Uint32(a.header[9:])
+		if left > mostMessage {
+			return message{}, errMalformed
+		}
+		h := header{kind(a.header[0]), binary.BigEndian.Uint64(a.header[1:]), int(left)}
+		body, whole, err := a.piece(h)
+		if whole || err != nil {
+			return message{h.kind, h.call, body}, err
+		}
+	}
+}
+
+// piece reads what follows a header.
+func (a *assembler) piece(h header) (body []byte, whole bool, err error) {
+	if h.kind != data && h.kind < failed { // a few bytes, which may cut its call's data short
+		if h.left > sizeFieldLen {
+			return nil, false, errMalformed
+		}
+		body = make([]byte, h.left)
+		_, err = io.ReadFull(a.from, body)
+		return body, true, err
+	}
+	size := min(h.left, pieceBytes)
+	part := a.wanted(h)
+	if part == nil {
+		_, err = io.CopyN(io.Discard, a.from, int64(size))
+		return nil, false, err
+	}
+	if *part == nil {
+		*part = make([]byte, 0, h.left)
+	}
+	body = *part
+	if h.left > cap(body)-len(body) {
+		return nil, false, errMalformed
+	}
+	body = body[:len(body)+size]
+	_, err = io.ReadFull(a.from, body[len(body)-size:])
+	if *part = body; size == h.left {
+		*part = nil
+	}
+	return body, size == h.left, err
+}

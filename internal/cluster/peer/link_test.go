@@ -1,0 +1,209 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/refusal"
+	"pail/internal/store/commit"
+)
+
+// script is all that one call will do. Both ends draw it from the seed with which the request begins.
+type script struct {
+	request []byte
+	replies [][]byte
+	failure string
+	// leavesAfter is how many replies the caller takes, and cancelsAfter how long it stays, if those are not zero.
+	leavesAfter  int
+	cancelsAfter time.Duration
+}
+
+func drawScript(seed uint64) (s script) {
+	r := rand.New(rand.NewPCG(seed, 1))
+	text := func() []byte {
+		near := []int{0, 100, smallPiece, pieceBytes, 2 * pieceBytes, largeRequest, r.IntN(300 << 10), window}
+		b := make([]byte, max(near[r.IntN(1+r.IntN(len(near)))]+r.IntN(3)-1, 0))
+		_, _ = rand.NewChaCha8([32]byte{byte(r.Uint32()), byte(seed), byte(seed >> 8)}).Read(b)
+		return b
+	}
+	s.request = append(binary.BigEndian.AppendUint64(nil, seed), text()...)
+	for range r.IntN(4) {
+		s.replies = append(s.replies, text())
+	}
+	switch r.IntN(8) {
+	case 0:
+		s.failure = "refused: " + string(text())
+	case 1:
+		s.leavesAfter = 1 + r.IntN(2)
+	case 2:
+		s.cancelsAfter = time.Duration(1 + r.IntN(3e6))
+	}
+	return s
+}
+
+func TestCallsThatShareAConnectionGetExactlyTheirOwnReplies(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { _ = l.Close() }()
+	var handlers atomic.Int64
+	transport, err := NewTCP(l).Join(t.Context(), 1, []byte("secret"), func(ctx context.Context, request []byte, reply func([]byte) error) error {
+		handlers.Add(1)
+		defer handlers.Add(-1)
+		s := drawScript(binary.BigEndian.Uint64(request))
+		assert.True(t, bytes.Equal(s.request, request))
+		for i, r := range s.replies {
+			if i == len(s.replies)-1 && len(r)%2 == 0 {
+				Concluding(ctx)
+			}
+			if err := reply(r); err != nil {
+				return err
+			}
+			clear(r) // it was only lent
+		}
+		if s.failure != "" {
+			return refusal.OverLimit.Errorf("%s", s.failure)
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	var callers sync.WaitGroup
+	for caller := range uint64(16) {
+		callers.Go(func() {
+			for i := range uint64(100) {
+				playScript(t, transport, commit.Writer{Node: 1, Addr: l.Addr().String()}, drawScript(100*caller+i))
+			}
+		})
+	}
+	callers.Wait()
+	require.Eventually(t, func() bool { return handlers.Load() == 0 }, time.Minute, time.Millisecond)
+}
+
+func playScript(t *testing.T, transport Transport, to commit.Writer, s script) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	if s.cancelsAfter > 0 {
+		defer time.AfterFunc(s.cancelsAfter, cancel).Stop()
+	}
+	errLeft := errors.New("the caller has left")
+	got := 0
+	err := transport.Call(ctx, to, s.request, func(reply []byte) error {
+		assert.True(t, got < len(s.replies) && bytes.Equal(s.replies[got], reply))
+		if got++; got == s.leavesAfter {
+			return errLeft
+		}
+		return nil
+	})
+	switch {
+	case s.leavesAfter > 0 && s.leavesAfter <= len(s.replies):
+		assert.ErrorIs(t, err, errLeft)
+	case err != nil && s.cancelsAfter > 0:
+		assert.ErrorIs(t, err, context.Canceled)
+	case s.failure != "":
+		assert.True(t, err != nil && err.Error() == s.failure)
+		assert.Equal(t, len(s.replies), got)
+	default:
+		assert.NoError(t, err)
+		assert.Equal(t, len(s.replies), got)
+	}
+}
+
+// mutedConn loses what is written to it, once it is muted.
+type mutedConn struct {
+	net.Conn
+	muted *atomic.Bool
+}
+
+func (c mutedConn) Write(p []byte) (int, error) {
+	if c.muted.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func TestOnlyAConnectionThatAnswersNoPingIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ended := make(chan time.Time, 1)
+		n, dialled := piped(t, func(ctx context.Context, request []byte, _ func([]byte) error) error {
+			if string(request) == "wait" {
+				<-ctx.Done()
+				ended <- time.Now()
+			}
+			return nil
+		})
+		var muted atomic.Bool
+		c := n.Transport.(*caller)
+		dial := c.dial
+		c.dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := dial(ctx, addr)
+			return mutedConn{conn, &muted}, err
+		}
+		began := time.Now()
+		time.AfterFunc(10*time.Minute, func() { muted.Store(true) })
+		_, err := n.ask(t, n.Writer, "wait")
+		require.ErrorIs(t, err, ErrUnreachable)
+		require.InDelta(t, 10*time.Minute+10*time.Second, time.Since(began), float64(10*time.Second))
+		require.WithinDuration(t, time.Now(), <-ended, time.Second)
+
+		muted.Store(false)
+		_, err = n.ask(t, n.Writer, "hello")
+		require.NoError(t, err)
+		require.Len(t, dialled, 2)
+	})
+}
+
+func TestACallerThatTimesOutBeforeEachLookStillGivesUpASilentConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, dialled := piped(t, func(context.Context, []byte, func([]byte) error) error { return nil })
+		c := n.Transport.(*caller)
+		dial := c.dial
+		var muted atomic.Bool
+		c.dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := dial(ctx, addr)
+			if len(dialled) == 1 {
+				conn = mutedConn{conn, &muted}
+			}
+			return conn, err
+		}
+		require.NoError(t, n.Call(t.Context(), n.Writer, nil, nil))
+		muted.Store(true)
+		began := time.Now()
+		for err := errors.New("none yet"); err != nil; time.Sleep(3 * time.Second) {
+			require.Less(t, time.Since(began), 25*time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			err = n.Call(ctx, n.Writer, nil, nil)
+			cancel()
+		}
+	})
+}
+
+func TestANodeOfAnotherReleaseIsSaidToBeOne(t *testing.T) {
+	config, err := tlsConfig([]byte("secret"))
+	require.NoError(t, err)
+	config.NextProtos = []string{"h2"}
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { _ = l.Close() }()
+	_, peers := split(l)
+	go func() {
+		if conn, err := peers.Accept(); err == nil {
+			_ = tls.Server(conn, config).Handshake()
+			_ = conn.Close()
+		}
+	}()
+	_, err = start(t, 1, "secret").ask(t, commit.Writer{Node: 2, Addr: l.Addr().String()}, "hello")
+	require.ErrorIs(t, err, ErrUnreachable)
+	require.ErrorContains(t, err, "another release")
+}
