@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"pail/internal/base/spare"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
 	"pail/internal/delivery"
@@ -80,7 +81,17 @@ func (c *Cluster) serveSettle(_ context.Context, r *wire.Reader, reply func([]by
 
 func (d deliveries) Fetch(ctx context.Context, from commit.Writer, req delivery.Request) (segment.Slice, error) {
 	in := &calls.Fetch{Commit: commitMessage(req.Outline.ID), Outline: req.Outline.Entries, Want: rangeMessages(req.Want)}
-	return d.invoke(ctx, from, methodFetch, in, nil, new(calls.Empty))
+	var rows segment.Slice
+	loan := spare.LoanIn(ctx)
+	err := d.callForOne(ctx, from, appendFrame([]byte{byte(methodFetch)}, in, nil), func(r *wire.Reader) (err error) {
+		if from.Node == d.Self.Node { // whose buffer is about to be put back
+			r.B = append(loan.Get(len(r.B))[:0], r.B...)
+		}
+		defer loan.Own(r.B)
+		rows, err = readFrame(r, new(calls.Empty))
+		return err
+	})
+	return rows, err
 }
 
 func (c *Cluster) serveFetch(ctx context.Context, r *wire.Reader, reply func([]byte) error) error {
@@ -94,7 +105,9 @@ func (c *Cluster) serveFetch(ctx context.Context, r *wire.Reader, reply func([]b
 	}
 	req := delivery.Request{Outline: commit.Record{ID: commitOf(in.Commit), Entries: in.Outline}, Want: want}
 	return c.Courier.Serve(ctx, req, func(rows segment.Slice) error {
-		return reply(appendFrame(nil, new(calls.Empty), &rows))
+		frame := appendFrame(nil, new(calls.Empty), &rows)
+		defer spare.Put(frame)
+		return reply(frame)
 	})
 }
 

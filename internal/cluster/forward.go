@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pail/internal/base/spare"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
 	"pail/internal/health"
@@ -21,7 +22,9 @@ const forwardsPerZone = 3
 
 func (c *Cluster) writeAt(ctx context.Context, to commit.Writer, in *calls.Write, rows segment.Slice, received func()) (commit.ID, error) {
 	var out calls.Commit
-	err := c.invokeSigned(ctx, to, appendFrame([]byte{byte(methodWrite)}, in, &rows), received, func(r *wire.Reader) error {
+	request := appendFrame([]byte{byte(methodWrite)}, in, &rows)
+	defer spare.Put(request)
+	err := c.invokeSigned(ctx, to, request, received, func(r *wire.Reader) error {
 		_, err := readFrame(r, &out)
 		return err
 	})

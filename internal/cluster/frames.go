@@ -2,11 +2,13 @@ package cluster
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/spare"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
 	"pail/internal/signal"
@@ -14,10 +16,13 @@ import (
 	"pail/internal/store/segment"
 )
 
-// appendFrame appends a message and the rows that go with it, which may be nil.
+// appendFrame appends a message and the rows that go with it, which may be nil. With rows, the result is a spare buffer.
 func appendFrame(to []byte, m proto.Message, rows *segment.Slice) []byte {
 	encoded, _ := proto.Marshal(m) // it fails only for text that is not UTF-8, which the other side then refuses
 	w := wire.Writer{B: to}
+	if rows != nil {
+		w.B = append(spare.Get(len(to) + binary.MaxVarintLen64 + len(encoded) + rows.EncodedSize())[:0], to...)
+	}
 	w.Bytes(encoded)
 	if rows != nil {
 		rows.Encode(&w)
@@ -38,16 +43,23 @@ func readFrame(r *wire.Reader, m proto.Message) (rows segment.Slice, err error) 
 
 // invoke makes a call that has exactly one reply.
 func (c *Cluster) invoke(ctx context.Context, to commit.Writer, m method, in proto.Message, rows *segment.Slice, out proto.Message) (got segment.Slice, err error) {
-	replies := 0
-	err = c.call(ctx, to, appendFrame([]byte{byte(m)}, in, rows), func(r *wire.Reader) (err error) {
-		replies++
+	err = c.callForOne(ctx, to, appendFrame([]byte{byte(m)}, in, rows), func(r *wire.Reader) (err error) {
 		got, err = readFrame(r, out)
 		return err
+	})
+	return got, err
+}
+
+func (c *Cluster) callForOne(ctx context.Context, to commit.Writer, request []byte, read func(*wire.Reader) error) error {
+	replies := 0
+	err := c.call(ctx, to, request, func(r *wire.Reader) error {
+		replies++
+		return read(r)
 	})
 	if err == nil && replies != 1 {
 		err = fmt.Errorf("%s sent %d replies instead of one", to.Addr, replies)
 	}
-	return got, err
+	return err
 }
 
 func nodeMessage(w commit.Writer) *calls.Node { return &calls.Node{Id: uint64(w.Node), Addr: w.Addr} }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"pail/internal/base/spare"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
 	"pail/internal/cluster/peer"
@@ -96,7 +97,9 @@ func (z zone) crewOf(roster *catalog.Roster) ingest.Crew {
 func (z zone) Hand(ctx context.Context, to commit.Writer, rows segment.Slice, receiptAfter time.Duration, received ingest.Receipt) (ingest.Outcome, error) {
 	in := &calls.HandOver{ReceiptAfterNanoseconds: int64(receiptAfter)}
 	var out calls.Taken
-	err := z.call(ctx, to, appendFrame([]byte{byte(methodHand)}, in, &rows), func(r *wire.Reader) error {
+	request := appendFrame([]byte{byte(methodHand)}, in, &rows)
+	defer spare.Put(request)
+	err := z.call(ctx, to, request, func(r *wire.Reader) error {
 		if _, err := readFrame(r, &out); err != nil {
 			return err
 		}

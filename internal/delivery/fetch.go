@@ -99,8 +99,9 @@ func (c *Courier) fetch(ctx context.Context, kind *health.Kind, sources []commit
 	})
 }
 
-// Serve answers another node's fetch. The rows count against this node's memory until reply returns.
+// Serve answers another node's fetch. The rows are lent, and count against this node's memory, until reply returns.
 func (c *Courier) Serve(ctx context.Context, req Request, reply func(segment.Slice) error) (err error) {
+	defer c.segments.pin(req.Outline.ID)()
 	var got segment.Slice
 	switch {
 	case !c.Self.Query:

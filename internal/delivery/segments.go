@@ -14,6 +14,7 @@ import (
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/base/spare"
 	"pail/internal/sched"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
@@ -48,7 +49,8 @@ type segments struct {
 	unanswered atomic.Pointer[time.Time]
 
 	mu               sync.Mutex
-	fresh, old, told shelf // the rows of new commits and of old ones, and the records of the old
+	fresh, old, told shelf             // the rows of new commits and of old ones, and the records of the old
+	pins             map[commit.ID]int // see pin
 }
 
 // shelf holds the reads of one kind, from their start until they are evicted.
@@ -67,6 +69,7 @@ type read struct {
 	done    chan struct{}
 	ended   time.Time
 	rows    segment.Slice
+	loan    spare.Loan // of the buffers of a new commit's rows
 	entries [][]byte
 	err     error
 
@@ -110,7 +113,7 @@ func newSegments(life context.Context, client *bucket.Client, maxBytes int64, re
 		life: life, client: client, maxBytes: maxBytes, reading: semaphore.NewWeighted(maxBytes),
 		account: sched.From(life).Account("segments"), replies: sched.From(life).Account("replies"),
 		newBytes: segment.ReadCounter(registerer, "new"), oldBytes: segment.ReadCounter(registerer, "old"),
-		fresh: newShelf(keepNew), old: newShelf(keepOld), told: newShelf(keepOld),
+		fresh: newShelf(keepNew), old: newShelf(keepOld), told: newShelf(keepOld), pins: map[commit.ID]int{},
 	}
 }
 
@@ -121,6 +124,20 @@ func (s *segments) keep(id commit.ID, rows segment.Slice) {
 	r := &read{id: id, done: make(chan struct{}), rows: rows}
 	s.fresh.reads[id] = []*read{r}
 	s.end(&s.fresh, r, nil)
+}
+
+// pin must come before a commit's rows are got. Their buffers are not used again until unpin is called, even if they are evicted.
+func (s *segments) pin(id commit.ID) (unpin func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pins[id]++
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.pins[id]--; s.pins[id] == 0 {
+			delete(s.pins, id)
+		}
+	}
 }
 
 // getKept returns the rows that a commit has of some keys, unless that takes a read from the bucket.
@@ -183,7 +200,7 @@ func (s *segments) readWhole(ctx context.Context, r *read) error {
 	bytes := segment.Size(record, segment.Everything)
 	return s.withRoom(ctx, bytes, func() (err error) {
 		s.newBytes.Add(float64(bytes))
-		r.rows, err = segment.Read(ctx, s.client, record, segment.Everything)
+		r.rows, err = segment.Read(r.loan.Context(ctx), s.client, record, segment.Everything)
 		return err
 	})
 }
@@ -248,6 +265,9 @@ func (s *segments) evict() {
 			sh.bytes -= r.size()
 			s.account.Add(-r.size())
 			sh.forget(r)
+			if s.pins[r.id] == 0 {
+				r.loan.Return()
+			}
 			sh.kept[0] = nil
 			sh.kept = sh.kept[1:]
 		}

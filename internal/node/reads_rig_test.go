@@ -88,7 +88,7 @@ func (p *pipes) Join(life context.Context, self commit.NodeID, _ []byte, h peer.
 		if life.Err() != nil {
 			return peer.ErrUnreachable
 		}
-		return h(ctx, request, reply)
+		return h(ctx, bytes.Clone(request), func(b []byte) error { return reply(bytes.Clone(b)) })
 	}))
 	return p, nil
 }

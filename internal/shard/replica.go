@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -255,26 +256,26 @@ func (r *replica) take(ref signal.Ref, chunks []signal.Chunk) error {
 }
 
 // within returns the chunks that may have rows of some keys.
-func within(chunks []signal.Chunk, span keys.Range) (found []signal.Chunk) {
+func within(chunks []signal.Chunk, span keys.Range) []signal.Chunk {
+	found := make([]signal.Chunk, 0, 64)
 	for _, c := range chunks {
 		if c.Keys.Overlaps(span) {
 			found = append(found, c)
 		}
 	}
-	return found
+	return append([]signal.Chunk(nil), found...) // it is kept, so it has no room to spare
 }
 
-// detach gives some chunks memory of their own. The buffer in which they came has
-// those of other replicas too, and would stay alive, uncounted, until the last was flushed.
+// detach gives some chunks memory of their own. The buffer in which they came may only be lent.
+// It has those of other replicas too, and would stay alive, uncounted, until the last was flushed.
 func detach(chunks []signal.Chunk) {
-	size := 0
+	parts := make([][]byte, 0, 64)
 	for _, c := range chunks {
-		size += len(c.Data)
+		parts = append(parts, c.Data)
 	}
-	buffer := make([]byte, 0, size)
+	buffer := bytes.Join(parts, nil) // which, unlike make, does not clear it first
 	for i, c := range chunks {
-		buffer = append(buffer, c.Data...)
-		chunks[i].Data = slices.Clip(buffer[len(buffer)-len(c.Data):])
+		chunks[i].Data, buffer = slices.Clip(buffer[:len(c.Data)]), buffer[len(c.Data):]
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -59,6 +60,7 @@ type packet struct {
 }
 
 func (n network) Call(ctx context.Context, to commit.Writer, request []byte, each func([]byte) error) error {
+	request = bytes.Clone(request)
 	w := n.world
 	w.mu.Lock()
 	callee := w.joined[to.Node]
@@ -145,7 +147,7 @@ func (h *Host) serve(call context.Context, hop Hop, request []byte, packets chan
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		return send(packet{data: reply})
+		return send(packet{data: bytes.Clone(reply)})
 	})
 	if h.life.Err() != nil {
 		err = fmt.Errorf("%w: %s has died", peer.ErrUnreachable, h.Name)

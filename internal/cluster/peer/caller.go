@@ -14,6 +14,7 @@ import (
 	"pail/internal/base/outgoing"
 	"pail/internal/base/refusal"
 	"pail/internal/base/socket"
+	"pail/internal/base/spare"
 	"pail/internal/store/commit"
 )
 
@@ -63,7 +64,7 @@ type conn struct {
 
 // call is what the caller has been sent, and has yet to take.
 type call struct {
-	part []byte // only for the assembler
+	part partial
 	rung chan struct{}
 
 	mu       sync.Mutex
@@ -116,13 +117,13 @@ func (c *caller) Call(ctx context.Context, to commit.Writer, request []byte, eac
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	o := c.begin(to)
+	o := c.begin(to, spare.LoanIn(ctx))
 	defer c.end(&o)
 	return o.run(ctx, request, each)
 }
 
-func (c *caller) begin(to commit.Writer) outgoingCall {
-	begun := &call{rung: make(chan struct{}, 1)}
+func (c *caller) begin(to commit.Writer, loan *spare.Loan) outgoingCall {
+	begun := &call{part: partial{loan: loan}, rung: make(chan struct{}, 1)}
 	begun.messages = begun.first[:0]
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -255,7 +256,7 @@ func (c *caller) read(n *conn) error {
 		defer c.mu.Unlock()
 		return n.calls[number]
 	}
-	messages := assembler{from: n.secure, wanted: func(h header) *[]byte {
+	messages := assembler{from: n.secure, wanted: func(h header) *partial {
 		if open := find(h.call); open != nil {
 			return &open.part
 		}

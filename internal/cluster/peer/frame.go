@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"math"
+
+	"pail/internal/base/spare"
 )
 
 // A message crosses in pieces, between which those of other calls may come. Each piece follows
@@ -60,8 +62,14 @@ type message struct {
 type assembler struct {
 	from   io.Reader
 	header [headerBytes]byte
-	// wanted returns where the call keeps the part of a message that has come, or nil if the call has ended.
-	wanted func(header) *[]byte
+	// wanted returns nil if the call has ended.
+	wanted func(header) *partial
+}
+
+// partial is what has come so far of a call's next message. Only the assembler uses it.
+type partial struct {
+	bytes []byte
+	loan  *spare.Loan // if the caller has one, it will put the buffer back
 }
 
 // next returns the next message that is whole and wanted.
@@ -98,17 +106,16 @@ func (a *assembler) piece(h header) (body []byte, whole bool, err error) {
 		_, err = io.CopyN(io.Discard, a.from, int64(size))
 		return nil, false, err
 	}
-	if *part == nil {
-		*part = make([]byte, 0, h.left)
+	if body = part.bytes; body == nil {
+		body = part.loan.Get(h.left)[:0]
 	}
-	body = *part
 	if h.left > cap(body)-len(body) {
 		return nil, false, errMalformed
 	}
 	body = body[:len(body)+size]
 	_, err = io.ReadFull(a.from, body[len(body)-size:])
-	if *part = body; size == h.left {
-		*part = nil
+	if part.bytes = body; size == h.left {
+		part.bytes = nil
 	}
 	return body, size == h.left, err
 }

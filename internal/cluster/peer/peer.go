@@ -13,9 +13,8 @@ import (
 // now has the address. The peer may or may not have acted on it.
 var ErrUnreachable = health.ErrUnreachable
 
-// Handler answers one request with any number of replies. Nothing may change
-// the bytes of a request or a reply, and either side may keep them. A large
-// reply is no longer held once reply has returned, so a handler can pay for it until then.
+// Handler answers one request with any number of replies. Each side owns the bytes that it is given, and
+// has those that it sends back when Call or reply returns. So a handler can pay for a large reply until then.
 type Handler func(ctx context.Context, request []byte, reply func([]byte) error) error
 
 // Transport makes calls.

@@ -46,7 +46,7 @@ type servedCall struct {
 	cancel context.CancelFunc
 	conn   *servedConn
 	number uint64
-	part   []byte      // only for the assembler
+	part   partial
 	large  chan []byte // brings the request, if room was asked for
 
 	concluding atomic.Bool
@@ -126,7 +126,7 @@ func (c *servedConn) read() {
 	}
 	// A caller sends no more of a call once it has given up, so any piece of data begins a call or adds to an open one.
 	var begun *servedCall
-	messages := assembler{from: c.secure, wanted: func(h header) *[]byte {
+	messages := assembler{from: c.secure, wanted: func(h header) *partial {
 		begun = c.begin(h.call)
 		return &begun.part
 	}}

@@ -13,6 +13,8 @@ import (
 	"github.com/aws/smithy-go"
 	smithytime "github.com/aws/smithy-go/time"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"pail/internal/base/spare"
 )
 
 // The replies of all stores are read here. Google's and Azure's refusals are first given the code that S3 has for them.
@@ -100,7 +102,7 @@ func endsEarly(err error) bool {
 // objectIn reads and closes the reply to a Get.
 func objectIn(ctx context.Context, reply *http.Response, key, etag string, opt GetOptions) (Object, error) {
 	defer func() { _ = reply.Body.Close() }()
-	data, err := readBody(noting(ctx, reply.Body), reply.ContentLength)
+	data, err := readBody(noting(ctx, reply.Body), reply.ContentLength, opt.loan(ctx))
 	if err != nil {
 		return Object{}, fmt.Errorf("read the body of %s: %w", key, err)
 	}
@@ -122,14 +124,23 @@ func objectIn(ctx context.Context, reply *http.Response, key, etag string, opt G
 }
 
 // readBody reads a body that claims this length. A cut body is an error.
-func readBody(body io.Reader, length int64) ([]byte, error) {
+func readBody(body io.Reader, length int64, loan *spare.Loan) ([]byte, error) {
 	const mostTrusted = 256 << 20
 	if length <= 0 || length > mostTrusted {
 		return io.ReadAll(body)
 	}
-	data := make([]byte, length)
+	data := loan.Get(int(length))
 	_, err := io.ReadFull(body, data)
+	loan.Own(data)
 	return data, err
+}
+
+// loan returns the one that will own the bytes of a reply, or nil. Only segments are lent, so nothing else that is read on the way is.
+func (o GetOptions) loan(ctx context.Context) *spare.Loan {
+	if o.Load != Segments {
+		return nil
+	}
+	return spare.LoanIn(ctx)
 }
 
 // tokenMark comes between the key and the continuation token in Page.Resume. No key has it.
