@@ -12,6 +12,7 @@ import (
 
 	"pail/internal/access"
 	"pail/internal/inspect"
+	"pail/internal/node"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 )
@@ -20,7 +21,9 @@ type retentionCommand struct {
 	inspectFlags
 	Tenant *string `help:"Set this tenant's retention, not the store's."`
 	Signal *string `enum:"metrics,logs,traces" help:"Set the retention of metrics, logs or traces alone."`
-	Keep   string  `arg:"" optional:"" help:"How long to keep rows, such as 12h, 30d or 1y. For a tenant or a signal, 0 takes its own rule away. Without it, nothing is changed."`
+	// Match has no variable, since one that is set for a credential would change what this command does.
+	Match *string `env:"-" placeholder:"SELECTOR" help:"Set the retention of the series and streams that match, such as '{log_type=\"audit\"}'."`
+	Keep  string  `arg:"" optional:"" help:"How long to keep rows, such as 12h, 30d or 1y. For a tenant, a signal or a selector, 0 takes its own rule away. Without it, nothing is changed."`
 	// Apply has no variable, so that no environment can turn a slip into a loss.
 	Apply bool `env:"-" help:"Set a shorter retention though it removes stored rows, which cannot be undone. Without it they are only counted."`
 	// AcceptClock has no variable either.
@@ -29,8 +32,8 @@ type retentionCommand struct {
 
 func (c *retentionCommand) Run(ctx context.Context) error {
 	if c.AcceptClock {
-		if c.Keep != "" || c.Tenant != nil || c.Signal != nil {
-			return errors.New("--accept-clock is for the whole store: give it no retention, tenant or signal")
+		if c.Keep != "" || c.Tenant != nil || c.Signal != nil || c.Match != nil {
+			return errors.New("--accept-clock is for the whole store: give it no retention, tenant, signal or selector")
 		}
 		return c.show(ctx, func(ctx context.Context, client *bucket.Client) (printable, error) {
 			return inspect.AcceptClock(ctx, client, random)
@@ -43,6 +46,13 @@ func (c *retentionCommand) Run(ctx context.Context) error {
 			return fmt.Errorf("--tenant: %w", err)
 		}
 	}
+	var match string
+	if c.Match != nil {
+		var err error
+		if match, err = inspect.ParseMatch(ctx, *c.Match); err != nil {
+			return fmt.Errorf("--match: %w", err)
+		}
+	}
 	return c.show(ctx, func(ctx context.Context, client *bucket.Client) (printable, error) {
 		if c.Keep == "" {
 			return inspect.Retention(ctx, client)
@@ -51,7 +61,7 @@ func (c *retentionCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return nil, fmt.Errorf("%w: give a retention such as 12h, 30d or 1y", err)
 		}
-		rule := inspect.Rule{Tenant: tenant, Keep: time.Duration(keep)}
+		rule := inspect.Rule{Tenant: tenant, Match: match, Keep: time.Duration(keep)}
 		for kind := range signal.Kinds {
 			if c.Signal != nil && *c.Signal == kind.String() {
 				rule.Kind = &kind
@@ -68,7 +78,7 @@ func (c *retentionCommand) Run(ctx context.Context) error {
 
 // refuseLosses returns an error that says which stored rows a rule would remove, if there are any.
 func refuseLosses(ctx context.Context, client *bucket.Client, rule inspect.Rule) error {
-	losses, err := rule.Losses(ctx, client)
+	losses, err := rule.Losses(ctx, client, node.Signals)
 	if err != nil || len(losses) == 0 {
 		return err
 	}

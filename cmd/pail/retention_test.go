@@ -97,3 +97,41 @@ func TestADeletionWithoutAnEndCountsTheRowsThatItKeepsAndGivesTheEndThatTakesThe
 		assert.NotContains(t, s.pail(args...), "Kept")
 	}
 }
+
+func TestARetentionBySelectorCountsWhatItWouldRemove(t *testing.T) {
+	s := newSite(t)
+	node := s.serve("--compact-interval", "1s")
+	require.Equal(t, "{}", s.send(node+"/v1/metrics", s.metrics(point{"a", 0, 1}, point{"b", 0, 1}, point{"b", time.Second, 2})).body)
+	for app, lines := range map[string]int{"chatty": 3, "audit": 2} {
+		for i := range lines {
+			body := fmt.Sprintf(`{"streams":[{"stream":{"app":%q,"env":"prod"},"values":[["%d","line %d"]]}]}`, app, s.epoch.UnixNano(), i)
+			require.Equal(t, http.StatusNoContent, s.send(node+"/loki/api/v1/push", body).status)
+		}
+	}
+	s.rowsInBlocks(map[string]int64{"metrics": 4, "logs": 5})
+	before := s.pail("retention", "--match", `{env="prod",app='audit'}`, "1y")
+	assert.Regexp(t, `\(all\) +metrics, logs +1y +\{app="audit", env="prod"\}`, before)
+
+	for cause, args := range map[string][]string{
+		`logs such as \{app="chatty".*, 3 rows`: {`{env="prod"}`, "1m"},
+		`logs such as \{app="audit".*, 2 rows`:  {`{app="audit", env="prod"}`, "1m"},
+		`metrics such as .*queue="b".*, 2 rows`: {`queue_depth{queue="b"}`, "1m"},
+		"must be in braces":                     {"", "1y"},
+		"is not a selector":                     {`{app="chatty"} |= "x"`, "1y"},
+		"requires no label":                     {`{app!="audit"}`, "1y"},
+		"metadata of a line":                    {`{app="chatty", detected_level!="error"}`, "1y"},
+		"no spans":                              {`{app="chatty"}`, "--signal", "traces", "1y"},
+		"there is no rule":                      {`{app="audit"}`, "0"},
+		"give a retention such as":              {`{app="chatty"}`, "13mo"},
+		"too short":                             {`{app="chatty"}`, "5ms"},
+	} {
+		assert.Regexp(t, cause, s.refused(append([]string{"retention", "--match"}, args...)...))
+	}
+	assert.Regexp(t, `logs such as \{app="chatty".*, 3 rows`, s.refused("retention", "1m"), "the audit lines would stay")
+	require.Equal(t, before, s.pail("retention"))
+
+	s.pail("retention", "--match", `{env="prod"}`, "--tenant", "zeta", "1m")
+	s.pail("retention", "--match", `{env="prod"}`, "1s", "--apply")
+	assert.Regexp(t, `app="audit".*, 2 rows`, s.refused("retention", "--match", `{app="audit", env="prod"}`, "0"), "the shorter rule would take them")
+	assert.NotContains(t, s.pail("retention", "--match", `{env="prod"}`, "--tenant", "zeta", "0"), "zeta")
+}

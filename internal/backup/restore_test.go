@@ -243,6 +243,7 @@ func TestARestoredStoreKeepsItsDeletionsAndRetentionThoughItLosesItsCatalog(t *t
 		r.Checkpoint(func(c *catalog.Checkpoint) {
 			c.Deletions.Add(signal.Deletion{Tenant: "default", Kind: signal.WholeTenant, Keys: keys.All})
 			c.Retention.Default = 7 * time.Hour
+			c.Retention.Matches = []catalog.Match{{Kind: catalog.BothSignals, Selector: `{log_type="audit"}`, Keep: 700 * time.Hour}}
 			c.Retention.Version++
 		})
 		r.backUp(backup.Options{})

@@ -2,6 +2,7 @@ package compact
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"math"
 	"slices"
@@ -19,7 +20,7 @@ type expiry struct {
 	arrival      func(*catalog.Block) int64
 }
 
-// rule is one length of retention, and the tenants that may have it.
+// rule is one length of retention, and the tenants that may have it, for all their rows or for those of a selector.
 type rule struct {
 	keep    int64 // milliseconds
 	tenants signal.TenantSet
@@ -33,6 +34,11 @@ func newExpiry(cp *catalog.Checkpoint) expiry {
 		tenants := map[time.Duration]signal.TenantSet{retention.Default: signal.AnyTenant}
 		for tenant, keep := range retention.Tenants {
 			tenants[keep] |= signal.OwnedBy(tenant, kind)
+		}
+		for _, m := range cp.Retention.Matches {
+			if m.IsFor(kind) {
+				tenants[m.Keep] |= m.Tenants()
+			}
 		}
 		for _, keep := range slices.SortedFunc(maps.Keys(tenants), func(a, b time.Duration) int { return cmp.Compare(b, a) }) {
 			e.rules[kind] = append(e.rules[kind], rule{keep.Milliseconds(), tenants[keep]})
@@ -118,14 +124,31 @@ func (e expiry) briefWindow(b *catalog.Block) window {
 	return window{}
 }
 
-// horizon returns, for a merge planned from cp, the time before which a tenant's rows are dropped.
-func (m Merge) horizon(cp *catalog.Checkpoint) func(tenant string) int64 {
-	now := cp.Passed().Unix() * 1000
-	return func(tenant string) int64 {
-		keep := cp.Retention.Of(tenant, m.Kind).Milliseconds()
-		if m.Reason == Grow || spared(cp.Arrival(m.Inputs[0]), keep, now) {
-			return math.MinInt64
-		}
-		return now - keep
+// before returns, for a merge planned from cp, the time before which the rows of some retention are dropped. That of a longer one is no later.
+func (m Merge) before(cp *catalog.Checkpoint, retention time.Duration) int64 {
+	now, keep := cp.Passed().Unix()*1000, retention.Milliseconds()
+	if m.Reason == Grow || spared(cp.Arrival(m.Inputs[0]), keep, now) {
+		return math.MinInt64
 	}
+	return now - keep
+}
+
+// horizon returns the time before which a tenant's rows are dropped, whatever their labels.
+func (m Merge) horizon(cp *catalog.Checkpoint) func(tenant string) int64 {
+	return func(tenant string) int64 { return m.before(cp, cp.Retention.Longest(tenant, m.Kind)) }
+}
+
+// horizons is horizon for each series or stream.
+func (m Merge) horizons(ctx context.Context, cp *catalog.Checkpoint) (signal.Horizons, error) {
+	keeper, err := cp.Retention.KeeperOf(ctx, m.Kind)
+	return func(tenant string) signal.Horizon {
+		h := signal.Horizon{Latest: m.before(cp, cp.Retention.Least(tenant, m.Kind))}
+		if h.Latest != m.horizon(cp)(tenant) {
+			h.Of = func(ctx context.Context, valueOf func(string) string) (int64, error) {
+				keep, err := keeper.Keep(ctx, tenant, valueOf)
+				return m.before(cp, keep), err
+			}
+		}
+		return h
+	}, err
 }

@@ -261,6 +261,13 @@ func (m *Merger) merge(ctx context.Context, cp *catalog.Checkpoint, merge Merge,
 					return err
 				}
 			}
+			if thinner, byLabels := s.(signal.Thinner); byLabels && merge.Reason == Thin {
+				horizons, err := merge.horizons(ctx, cp)
+				if err != nil {
+					return err
+				}
+				return thinner.Thin(ctx, inputs[0], horizons, out)
+			}
 			if len(settled) > 0 {
 				return s.(signal.Digester).MergeBeside(ctx, settled, inputs, merge.horizon(cp), out)
 			}

@@ -22,12 +22,13 @@ type Rules struct {
 	Tenants map[string]model.Duration `json:"tenants"`
 	// Signals has the rules that are for one signal alone. Their Default is zero unless it has been set.
 	Signals map[string]Rules `json:"signals,omitempty"`
+	Matches []MatchRule      `json:"matches,omitempty"`
 	// UnacceptedJump is by how much expiry lags, until an operator accepts a jump of the clocks.
 	UnacceptedJump model.Duration `json:"unaccepted_clock_jump,omitempty"`
 }
 
 func rulesOf(r catalog.Retention) Rules {
-	rules := Rules{Default: model.Duration(r.Default), Tenants: map[string]model.Duration{}}
+	rules := Rules{Default: model.Duration(r.Default), Tenants: map[string]model.Duration{}, Matches: matchRulesOf(r)}
 	for tenant, keep := range r.Tenants {
 		rules.Tenants[tenant] = model.Duration(keep)
 	}
@@ -76,14 +77,16 @@ func SetSignalRetention(ctx context.Context, client *bucket.Client, kind signal.
 type Rule struct {
 	Kind   *signal.Kind
 	Tenant string
-	Keep   time.Duration
+	// Match is empty, or what ParseMatch has returned.
+	Match string
+	Keep  time.Duration
 }
 
 func (rule Rule) validate() error {
 	if rule.Tenant == access.AnyTenant {
 		return errors.New("the tenant * cannot have a retention: leave out --tenant to set the store's, which holds for every tenant that has none of its own")
 	}
-	takenAway := rule.Keep == 0 && (rule.Kind != nil || rule.Tenant != "")
+	takenAway := rule.Keep == 0 && (rule.Kind != nil || rule.Tenant != "" || rule.Match != "")
 	if rule.Keep < time.Second && !takenAway {
 		return fmt.Errorf("a retention of %s is too short: give at least a second", rule.Keep)
 	}
@@ -93,6 +96,9 @@ func (rule Rule) validate() error {
 // putIn puts the rule in its place, and returns what was there.
 func (rule Rule) putIn(r *catalog.Retention) (was time.Duration) {
 	switch {
+	case rule.Match != "":
+		r.Matches, was = r.WithMatch(rule.match())
+		return was
 	case rule.Kind != nil:
 		return setRule(&r.Signals[*rule.Kind], rule.Tenant, rule.Keep)
 	case rule.Tenant != "":
@@ -121,6 +127,9 @@ func (rule Rule) Set(ctx context.Context, client *bucket.Client, random func() u
 	}
 	cat, err := catalog.Open(ctx, client)
 	if err != nil {
+		return Rules{}, err
+	}
+	if err := rule.checkMatch(cat.Current().Retention); err != nil {
 		return Rules{}, err
 	}
 	reserved, err := catalog.ReservedRetention(ctx, client)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"pail/internal/base/keys"
 	"pail/internal/base/report"
 	"pail/internal/base/round"
 	"pail/internal/repair"
@@ -23,7 +24,7 @@ const recordsAtOnce = 64
 const lookAhead = time.Hour
 
 // Losses returns the most stored rows that would expire because the rule is shorter than the present one.
-func (rule Rule) Losses(ctx context.Context, client *bucket.Client) (losses []repair.Loss, err error) {
+func (rule Rule) Losses(ctx context.Context, client *bucket.Client, signals func(*keys.Hasher) signal.Set) (losses []repair.Loss, err error) {
 	if err := rule.validate(); err != nil {
 		return nil, err
 	}
@@ -32,6 +33,9 @@ func (rule Rule) Losses(ctx context.Context, client *bucket.Client) (losses []re
 		return nil, err
 	}
 	old := cat.Current().Retention
+	if err := rule.checkMatch(old); err != nil {
+		return nil, err
+	}
 	next := old
 	rule.putIn(&next)
 	expires := func(kind signal.Kind, tenants signal.TenantSet, oldest time.Time) bool {
@@ -46,23 +50,39 @@ func (rule Rule) Losses(ctx context.Context, client *bucket.Client) (losses []re
 	if err != nil {
 		return nil, err
 	}
-	var held [signal.Kinds]signal.Contents
-	var bytes [signal.Kinds]int64
+	var blocks [signal.Kinds][]*catalog.Block
 	for b := range cp.Blocks() {
 		if expires(b.Kind, b.Tenants, time.UnixMilli(b.MinTime)) {
-			held[b.Kind].Include(b.Contents)
-			bytes[b.Kind] += b.Size
+			blocks[b.Kind] = append(blocks[b.Kind], b)
 		}
 	}
+	set := signals(keys.NewHasher(cat.Secret))
 	for kind := range signal.Kinds {
-		if c := held[kind]; c.Rows > 0 {
-			losses = append(losses, repair.Loss{What: kind.String(), Rows: c.Rows, Bytes: bytes[kind], Oldest: report.Time(c.MinTime), Newest: report.Time(c.MaxTime)})
+		loss := lossOf(kind, blocks[kind])
+		if s, byLabels := set[kind].(signal.Thinner); byLabels && loss.Rows > 0 && len(old.Matches)+len(next.Matches) > 0 {
+			if loss, err = lossByLabels(ctx, client, s, blocks[kind], old, next); err != nil {
+				return nil, err
+			}
+		}
+		if loss.Rows > 0 {
+			losses = append(losses, loss)
 		}
 		if unflushed[kind] > 0 {
 			losses = append(losses, repair.Loss{What: kind.String() + " that are not yet in blocks", Bytes: unflushed[kind]})
 		}
 	}
 	return losses, nil
+}
+
+// lossOf returns all rows of some blocks.
+func lossOf(kind signal.Kind, blocks []*catalog.Block) repair.Loss {
+	var c signal.Contents
+	var bytes int64
+	for _, b := range blocks {
+		c.Include(b.Contents)
+		bytes += b.Size
+	}
+	return repair.Loss{What: kind.String(), Rows: c.Rows, Bytes: bytes, Oldest: report.Time(c.MinTime), Newest: report.Time(c.MaxTime)}
 }
 
 // unflushedBytes adds up the sections of segments that would expire. They count as new, since rows are kept for the retention from their arrival.

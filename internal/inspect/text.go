@@ -26,6 +26,7 @@ func (r Rules) print(p *report.Printer) {
 		p.Line("The clocks have jumped ahead by %s, or no node ran for so long. No row expires for that time until you accept it.", r.UnacceptedJump)
 		p.Line("If the clocks are right, run pail retention --accept-clock. If not, put them right.\n")
 	}
+	defer r.printMatches(p)
 	if len(r.Signals) > 0 {
 		r.printBySignal(p)
 		return

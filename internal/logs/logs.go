@@ -49,6 +49,16 @@ func (logs) Merge(ctx context.Context, inputs []signal.Block, horizon func(tenan
 	return block.Merge(ctx, inputs, horizon, out)
 }
 
+var _ signal.Thinner = logs{}
+
+func (logs) Thin(ctx context.Context, b signal.Block, horizons signal.Horizons, out signal.BlockSink) error {
+	return block.Thin(ctx, []signal.Block{b}, horizons, out)
+}
+
+func (logs) Expiring(ctx context.Context, b signal.Block, horizons signal.Horizons, found func(signal.Covered)) error {
+	return block.Expiring(ctx, b, horizons, found)
+}
+
 func (logs) Verify(ctx context.Context, b signal.Block) (signal.Contents, error) {
 	return block.Verify(ctx, b)
 }

@@ -73,6 +73,16 @@ func (m *metrics) Merge(ctx context.Context, inputs []signal.Block, horizon func
 	return block.Merge(ctx, m.hasher, inputs, horizon, out)
 }
 
+var _ signal.Thinner = (*metrics)(nil)
+
+func (m *metrics) Thin(ctx context.Context, b signal.Block, horizons signal.Horizons, out signal.BlockSink) error {
+	return block.Thin(ctx, m.hasher, []signal.Block{b}, horizons, out)
+}
+
+func (*metrics) Expiring(ctx context.Context, b signal.Block, horizons signal.Horizons, found func(signal.Covered)) error {
+	return block.Expiring(ctx, b, horizons, found)
+}
+
 func (*metrics) Weigh(ctx context.Context, b signal.Block) (signal.Weight, error) {
 	return block.Weigh(ctx, b)
 }

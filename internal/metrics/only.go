@@ -3,8 +3,6 @@ package metrics
 import (
 	"context"
 
-	"github.com/prometheus/common/model"
-
 	"pail/internal/metrics/series"
 	"pail/internal/signal"
 )
@@ -31,7 +29,7 @@ func admitted(all series.Spread, only *signal.Filter) series.Spread {
 			}
 			return work(ctx, worker, func(visit series.Visit) error {
 				return batch(func(one *series.Series) error {
-					if ok, err := only.Admits(matching, func(name string) string { return labelOf(one, name) }); !ok {
+					if ok, err := only.Admits(matching, one.Get); !ok {
 						return err
 					}
 					return visit(one)
@@ -39,19 +37,4 @@ func admitted(all series.Spread, only *signal.Filter) series.Spread {
 			})
 		})
 	}
-}
-
-func labelOf(s *series.Series, label string) string {
-	switch label {
-	case model.MetricNameLabel:
-		return s.Name
-	case model.JobLabel:
-		return s.Job
-	}
-	for _, p := range s.Pairs {
-		if name, value := p.Split(); string(name) == label {
-			return string(value)
-		}
-	}
-	return ""
 }

@@ -158,7 +158,7 @@ func (s *session) checkRetention(c cursor) error {
 	if _, high := s.cp.Watermarks(kind, s.request.Keys); c.time == 0 || s.cp.Inside(high, c.Snapshot) {
 		return nil
 	}
-	horizon := s.cp.Passed().Add(-s.cp.Retention.Of(s.request.Tenant, kind)).Unix()
+	horizon := s.cp.Passed().Add(-s.cp.Retention.Least(s.request.Tenant, kind)).Unix()
 	if c.time < s.cp.Retention.Changed {
 		past, err := s.pastHorizon()
 		if err != nil {

@@ -98,6 +98,13 @@ func describeRetention(r catalog.Retention) string {
 			parts = append(parts, fmt.Sprintf("%s for the %s of %s", model.Duration(keep), signal.Kind(kind), cmp.Or(tenant, "any other")))
 		}
 	}
+	for _, m := range r.Matches {
+		what := "series and streams"
+		if m.Kind != catalog.BothSignals {
+			what = m.Kind.String()
+		}
+		parts = append(parts, fmt.Sprintf("%s for the %s of %s that match %s", model.Duration(m.Keep), what, cmp.Or(m.Tenant, "all tenants"), m.Selector))
+	}
 	slices.Sort(parts[1:])
 	return strings.Join(parts, ", ")
 }

@@ -56,7 +56,7 @@ func ParseSelector(text string, budget *regex.Budget) (Selector, error) {
 		}
 		before = token
 	}
-	if !strings.HasPrefix(strings.TrimSpace(text), "{") { // PromQL would take a lone word for a metric's name
+	if !strings.Contains(text, "{") { // PromQL would take a lone word for a metric's name
 		return nil, refusal.Invalid.Errorf(`%.200q is not a selector such as {team="web"}: it must be in braces`, text)
 	}
 	matchers, err := selectorParser.ParseMetricSelector(text)
@@ -74,6 +74,16 @@ func ParseSelector(text string, budget *regex.Budget) (Selector, error) {
 		selector[i] = Matcher{m.Type, m.Name, m.Value}
 	}
 	return selector, nil
+}
+
+// String is the same for all orders and spellings of the same matchers.
+func (s Selector) String() string {
+	texts := make([]string, len(s))
+	for i, m := range s {
+		texts[i] = (&labels.Matcher{Type: m.Type, Name: m.Name, Value: m.Value}).String()
+	}
+	slices.Sort(texts)
+	return "{" + strings.Join(slices.Compact(texts), ", ") + "}"
 }
 
 // ParseUnion is ParseSelector for several.

@@ -34,6 +34,12 @@ func (c *Covered) include(o Covered) {
 	c.Rows += o.Rows
 }
 
+// Add counts some more rows.
+func (t *Tally) Add(c Covered) {
+	t.Total.include(c)
+	t.addExample(c)
+}
+
 func (t *Tally) addExample(c Covered) {
 	i, known := slices.BinarySearchFunc(t.Examples, c.Name, func(e Covered, name string) int { return strings.Compare(e.Name, name) })
 	if known {
@@ -89,8 +95,7 @@ func Answer(ctx context.Context, tail Tail, v View, request []byte) ([]byte, err
 	err := tail.Cover(ctx, v, d, func(c Covered) error {
 		mu.Lock()
 		defer mu.Unlock()
-		t.Total.include(c)
-		t.addExample(c)
+		t.Add(c)
 		return nil
 	})
 	var reply wire.Writer

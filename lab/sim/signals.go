@@ -69,6 +69,9 @@ func (h *Host) costlySignals(set signal.Set) signal.Set {
 		if digester, ok := inner.(signal.Digester); ok {
 			set[kind] = costlyDigester{costly, digester}
 		}
+		if thinner, ok := inner.(signal.Thinner); ok {
+			set[kind] = costlyThinner{costly, thinner}
+		}
 	}
 	return set
 }
@@ -195,4 +198,16 @@ func (w *costlyWarmer) Warm(ctx context.Context, blocks []signal.Block) error {
 		}
 	}
 	return w.Learner.Warm(ctx, blocks)
+}
+
+type costlyThinner struct {
+	costlySignal
+	signal.Thinner
+}
+
+func (s costlyThinner) Thin(ctx context.Context, b signal.Block, horizons signal.Horizons, out signal.BlockSink) error {
+	if err := s.payForMerge(ctx, []signal.Block{b}); err != nil {
+		return err
+	}
+	return s.Thinner.Thin(ctx, b, horizons, out)
 }

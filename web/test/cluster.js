@@ -120,3 +120,11 @@ pageTest('the cluster says that the bucket is failing while it is', async (page,
   link.to = bucket;
   await well(page).waitFor({ timeout: 90_000 });
 });
+
+pageTest('the cluster shows the retention of each selector', async (page, open) => {
+  const store = newStore();
+  const node = await store.startNode();
+  store.pail('retention', '--match', '{log_type="<b>audit</b>"}', '--tenant', 'acme', '--signal', 'logs', '1y');
+  await open('cluster', {}, node);
+  await texts(card(page, 'Retention by selector').locator('td'), ['{log_type="<b>audit</b>"}', 'acme', 'logs', '1y']);
+});

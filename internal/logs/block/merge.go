@@ -42,10 +42,11 @@ func Weigh(ctx context.Context, b signal.Block) (signal.Weight, error) {
 // merge takes the streams in order. It first copies those row groups of a stream that are full, and then
 // rewrites its other groups in order. So a quiet stream's rows come together, and a busy one's are left as they are.
 type merge struct {
-	out       Output
-	horizonOf func(tenant string) int64
-	stream    Stream
-	horizon   int64 // of the stream's tenant, in Unix milliseconds
+	out        Output
+	horizons   signal.Horizons
+	stream     Stream
+	horizon    int64 // of the stream, in Unix milliseconds
+	byInstance bool  // some of its instances may have an earlier one
 	// unsorted has the stream's groups that the open block has out of order, and recent the last of the others.
 	unsorted writtenGroups
 	recent   recentGroups
@@ -117,9 +118,14 @@ func (w *writtenGroups) bytes() int64 {
 
 // Merge is signal.Signal.Merge.
 func Merge(ctx context.Context, inputs []signal.Block, horizonOf func(tenant string) int64, sink signal.BlockSink) error {
+	return Thin(ctx, inputs, signal.ByTenant(horizonOf), sink)
+}
+
+// Thin is Merge with a horizon for each stream.
+func Thin(ctx context.Context, inputs []signal.Block, horizons signal.Horizons, sink signal.BlockSink) error {
 	known := map[uint64]*apart{}
 	for {
-		m := merge{horizonOf: horizonOf, sink: draftSink{BlockSink: sink}, apart: known}
+		m := merge{horizons: horizons, sink: draftSink{BlockSink: sink}, apart: known}
 		if err := m.run(ctx, inputs); err != nil || !m.sink.isSpoilt {
 			return err
 		}
@@ -168,7 +174,10 @@ func (m *merge) take(ctx context.Context, cursors []*cursor) error {
 	c := cursors[0]
 	if *c.stream() != m.stream {
 		m.stream = *c.stream()
-		m.horizon = m.horizonOf(m.stream.Tenant)
+		var err error
+		if m.horizon, m.byInstance, err = c.streams[0].horizonOf(ctx, m.horizons(m.stream.Tenant)); err != nil {
+			return err
+		}
 		m.forgetGroups()
 	}
 	if c.whole {
@@ -211,8 +220,8 @@ func (m *merge) forgetGroups() {
 // A group is never cut, since its id must go on standing for all its rows.
 func (m *merge) rewriteGroup(ctx context.Context, c *cursor, origins Origins) error {
 	h := c.header
-	if group.Millis(h.MaxTime) < m.horizon {
-		return nil
+	if expired, err := m.hasExpired(ctx, c); expired || err != nil {
+		return err
 	}
 	if err := m.makeRoom(ctx); err != nil {
 		return err

@@ -14,13 +14,18 @@ import (
 
 // Merge implements signal.Signal.
 func Merge(ctx context.Context, h *keys.Hasher, inputs []signal.Block, horizon func(tenant string) int64, out signal.BlockSink) error {
-	m := merger{ids: identifier{keyer: keyer{hasher: h}}, horizonOf: horizon}
+	return Thin(ctx, h, inputs, signal.ByTenant(horizon), out)
+}
+
+// Thin is Merge with a horizon for each series.
+func Thin(ctx context.Context, h *keys.Hasher, inputs []signal.Block, horizons signal.Horizons, out signal.BlockSink) error {
+	m := merger{ids: identifier{keyer: keyer{hasher: h}}, horizons: horizons}
 	return m.run(ctx, inputs, out)
 }
 
 // Purge implements signal.Signal, given what is deleted of each tenant.
 func Purge(ctx context.Context, h *keys.Hasher, b signal.Block, deleted map[string]series.Deleted, out signal.BlockSink) error {
-	m := merger{ids: identifier{keyer: keyer{hasher: h}}, horizonOf: func(string) int64 { return math.MinInt64 }, deletedOf: deleted}
+	m := merger{ids: identifier{keyer: keyer{hasher: h}}, horizons: signal.ByTenant(func(string) int64 { return math.MinInt64 }), deletedOf: deleted}
 	return m.run(ctx, []signal.Block{b}, out)
 }
 
@@ -56,15 +61,16 @@ func (f *file) allGroups() []int { return indexes(len(f.Groups)) }
 type merger struct {
 	out       grouper
 	ids       identifier
-	horizonOf func(tenant string) int64
+	horizons  signal.Horizons
 	deletedOf map[string]series.Deleted
 
-	begun   bool
-	family  series.Family
-	horizon int64
-	deleted series.Deleted
-	set     []byte
-	key     uint64
+	begun    bool
+	family   series.Family
+	ofTenant signal.Horizon
+	horizon  int64
+	deleted  series.Deleted
+	set      []byte
+	key      uint64
 
 	points    series.Points
 	blobBytes int // taken since points were last written
@@ -95,7 +101,10 @@ func (m *merger) take(ctx context.Context, r *Row, newSeries bool) error {
 
 func (m *merger) beginSeries(ctx context.Context, r *Row) (err error) {
 	if !m.begun || r.Tenant != m.family.Tenant {
-		m.horizon = m.horizonOf(r.Tenant)
+		m.ofTenant = m.horizons(r.Tenant)
+	}
+	if m.horizon, err = horizonOf(ctx, m.ofTenant, &r.Family, r.Set); err != nil {
+		return err
 	}
 	m.begun = true
 	m.family = r.Family

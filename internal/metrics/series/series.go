@@ -169,6 +169,22 @@ func AppendFamily(dst []byte, name, job string) []byte {
 	return append(append(append(append(dst, name...), separator), job...), separator)
 }
 
+// Get returns the value of a label, which is empty if s lacks it.
+func (s *Series) Get(label string) string {
+	switch label {
+	case model.MetricNameLabel:
+		return s.Name
+	case model.JobLabel:
+		return s.Job
+	}
+	for _, p := range s.Pairs {
+		if name, value := p.Split(); string(name) == label {
+			return string(value)
+		}
+	}
+	return ""
+}
+
 // Labels returns all the labels of s.
 func (s *Series) Labels(b *labels.ScratchBuilder) labels.Labels {
 	b.Reset()

@@ -62,9 +62,12 @@ func (c *Checkpoint) Encode() []byte {
 		if clocked {
 			c.storedClock.encode(w)
 		}
-		if c.Deletions.Version > 0 || c.Retention.BySignal() { // this must stay last
+		if c.Deletions.Version > 0 || c.Retention.BySignal() || len(c.Retention.Matches) > 0 { // these two must stay last
 			c.Deletions.encode(w)
 			c.Retention.encodeSignals(w)
+		}
+		if len(c.Retention.Matches) > 0 {
+			wire.WriteList(w, c.Retention.Matches, Match.encode)
 		}
 	})
 }
@@ -120,6 +123,9 @@ func decodeCheckpoint(object []byte) (*Checkpoint, error) {
 		if len(r.B) > 0 {
 			c.Deletions = decodeDeletions(r)
 			c.Retention.decodeSignals(r)
+		}
+		if len(r.B) > 0 {
+			c.Retention.Matches = wire.ReadList(r, decodeMatch)
 		}
 	})
 	return c, cmp.Or(c.Format.check(), err)

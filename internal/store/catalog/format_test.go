@@ -54,6 +54,11 @@ var (
 				c.Retention.Signals[kind] = nil
 			}
 		}
+		c.Retention.Matches = listOf(rapid.Map(rapid.Make[Match](), func(m Match) Match {
+			m.Kind %= BothSignals + 1
+			m.Keep = max(m.Keep, 1)
+			return m
+		}), 3).Draw(t, "matches")
 		for _, d := range listOf(rapid.Make[signal.Deletion](), 3).Draw(t, "deletions") {
 			d.Kind %= signal.WholeTenant + 1
 			d.Keys = anyRange.Draw(t, "keys")

@@ -25,15 +25,17 @@ type Retention struct {
 	Tenants map[string]time.Duration
 	// Signals has the rules for one signal alone, by tenant. The empty name stands for the tenants that have no rule of their own.
 	Signals [signal.Kinds]map[string]time.Duration
+	// Matches is in the order of Match.Compare.
+	Matches []Match
 }
 
-// Of returns how long a tenant's rows of a signal are kept.
+// Of returns how long a tenant's rows of a signal are kept, unless a Match takes them.
 func (r Retention) Of(tenant string, kind signal.Kind) time.Duration {
 	tenant = signal.OwnerOf(tenant)
 	return cmp.Or(r.Signals[kind][tenant], r.Tenants[tenant], r.Signals[kind][""], r.Default)
 }
 
-// For returns the rules of one signal, as a Retention without Signals.
+// For returns the rules of one signal, as a Retention without Signals or Matches.
 func (r Retention) For(kind signal.Kind) Retention {
 	own := Retention{Version: r.Version, Changed: r.Changed, Default: r.Of("", kind), Tenants: r.Tenants}
 	if len(r.Signals[kind]) > 0 {
@@ -46,28 +48,30 @@ func (r Retention) For(kind signal.Kind) Retention {
 
 // Shortest returns the least retention of a signal for any tenant that may be in the set.
 func (r Retention) Shortest(tenants signal.TenantSet, kind signal.Kind) time.Duration {
-	r = r.For(kind)
-	shortest := r.Default
-	for tenant, d := range r.Tenants {
+	own := r.For(kind)
+	shortest := own.Default
+	for tenant, d := range own.Tenants {
 		if tenants&signal.OwnedBy(tenant, kind) != 0 {
 			shortest = min(shortest, d)
+		}
+	}
+	for _, m := range r.Matches {
+		if m.IsFor(kind) && tenants&m.Tenants() != 0 {
+			shortest = min(shortest, m.Keep)
 		}
 	}
 	return shortest
 }
 
-// Lengthens reports whether r may keep some tenant's rows of a signal for longer than a retention that it follows did.
+// Lengthens reports whether some tenant's Least of a signal may be longer in r than in a retention that it follows.
 // If there were versions between the two, they may have been shorter.
 func (r Retention) Lengthens(old Retention, kind signal.Kind) bool {
 	if r.Version == old.Version {
 		return false
 	}
-	r, old = r.For(kind), old.For(kind)
-	longer := r.Version != old.Version+1 || r.Default > old.Default
-	for _, tenants := range []map[string]time.Duration{r.Tenants, old.Tenants} {
-		for tenant := range tenants {
-			longer = longer || r.Of(tenant, kind) > old.Of(tenant, kind)
-		}
+	longer := r.Version != old.Version+1
+	for _, tenant := range tenantsIn(kind, r, old) {
+		longer = longer || r.Least(tenant, kind) > old.Least(tenant, kind)
 	}
 	return longer
 }
@@ -75,8 +79,8 @@ func (r Retention) Lengthens(old Retention, kind signal.Kind) bool {
 // Shortened returns the least retention of a signal among the tenants that may be in the set, and whose rows r keeps for less long than old.
 func (r Retention) Shortened(old Retention, tenants signal.TenantSet, kind signal.Kind) (least time.Duration, found bool) {
 	for _, tenant := range tenantsIn(kind, r, old) {
-		keep := r.Of(tenant, kind)
-		if keep < old.Of(tenant, kind) && (tenant == "" || tenants&signal.OwnedBy(tenant, kind) != 0) {
+		keep := r.shortenedFor(old, tenant, kind)
+		if keep > 0 && (tenant == "" || tenants&signal.OwnedBy(tenant, kind) != 0) {
 			least = min(cmp.Or(least, keep), keep)
 		}
 	}
@@ -88,6 +92,11 @@ func tenantsIn(kind signal.Kind, all ...Retention) []string {
 	names := []string{""}
 	for _, r := range all {
 		names = slices.AppendSeq(names, maps.Keys(r.For(kind).Tenants))
+		for _, m := range r.Matches {
+			if m.IsFor(kind) {
+				names = append(names, m.Tenant)
+			}
+		}
 	}
 	return names
 }
@@ -108,6 +117,7 @@ func (r Retention) AtLeast(other Retention) Retention {
 			}
 		}
 	}
+	both.Matches = r.matchesAtLeast(other)
 	return both
 }
 

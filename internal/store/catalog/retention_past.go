@@ -50,7 +50,7 @@ func NoteHorizons(ctx context.Context, client *bucket.Client, base, next *Checkp
 		}
 		now, raised := time.Duration(base.Steady().UnixNano()), horizons{}
 		for _, tenant := range tenantsIn(signal.Logs, base.Retention, Retention{Tenants: known}) {
-			raised[tenant] = max(known.of(tenant), now-base.Retention.Of(tenant, signal.Logs), 1)
+			raised[tenant] = max(known.of(tenant), now-base.Retention.Least(tenant, signal.Logs), 1)
 		}
 		if maps.Equal(raised, known) {
 			break

@@ -32,6 +32,7 @@ export function Cluster() {
           </div>
           <Nodes {...state} />
           <Objects {...state} />
+          <RetentionBySelector {...state} />
           <div class="halves">
             <Shards {...state} />
             <Lanes {...state} />
@@ -112,6 +113,17 @@ function Zones({ zones }: ClusterState) {
           ? 'Nodes without a --zone count as one zone, so traffic among them is missing from the bill.'
           : 'Requests follow the flushes, not the number of ingesters.'}
       </footer>
+    </Card>
+  );
+}
+
+function RetentionBySelector({ retention }: ClusterState) {
+  if (!retention.matches) return null;
+  const rows = retention.matches.map((m) => [m.match, m.tenant ?? 'all', m.signal ?? 'metrics and logs', m.keep]);
+  return (
+    <Card title="Retention by selector">
+      <Table head={['Selector', 'Tenant', 'Signal', '>Kept for']} rows={rows} />
+      <footer>Where two rules match, the longer holds.</footer>
     </Card>
   );
 }

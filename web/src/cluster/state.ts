@@ -4,7 +4,7 @@ export interface ClusterState {
   generation: number;
   stored: string;
   epoch: number;
-  retention: { default: string };
+  retention: { default: string; matches?: { tenant?: string; signal?: string; match: string; keep: string }[] };
   members: Member[] | null;
   /** Those that were members until lately, and have not been replaced. */
   absent: (Member & { since: string })[] | null;
