@@ -15,9 +15,10 @@ import (
 	"pail/internal/signal/pack"
 )
 
-// What a flush holds for each family, section, series and point, besides their texts.
+// What a flush holds for each job, family, section, series and point, besides their texts.
 // A chunk may have said each of them in a few bytes.
 const (
+	jobBytes     = 320
 	familyBytes  = 256
 	sectionBytes = 64
 	seriesBytes  = 96
@@ -43,7 +44,7 @@ func Flush(ctx context.Context, memory int64, within keys.Range, chunks []signal
 	if err != nil {
 		return err
 	}
-	f := flusher{memory: memory, within: within, median: median, families: map[series.Family]*sections{}}
+	f := flusher{memory: memory, within: within, median: median, families: map[jobStream]map[string]*sections{}}
 	for class := range f.writers {
 		f.writers[class] = newWriter(ctx, out, pack.Fast)
 	}
@@ -96,9 +97,15 @@ type flusher struct {
 	median  int64
 	writers [signal.Latenesses]*writer
 
-	families map[series.Family]*sections
-	listed   int64 // the memory of families
+	families map[jobStream]map[string]*sections // by name
+	listed   int64                              // the memory of families
 	pacer    pacer
+}
+
+// jobStream stands for one stream of a job. The sections of a chunk mostly share it.
+type jobStream struct {
+	tenant, job string
+	stream      series.Stream
 }
 
 // list adds the sections of a chunk to their families.
@@ -110,16 +117,22 @@ func (f *flusher) list(ctx context.Context, c signal.Chunk) error {
 	job := string(r.Job)
 	unpaid := len(job) // until a family keeps it
 	var s chunk.Section
+	var byName map[string]*sections
+	var stream series.Stream // of those
 	for r.Next(&s) {
 		if f.listed >= f.memory {
 			if err := f.writeFamilies(ctx); err != nil {
 				return err
 			}
+			byName = nil
 		}
-		family := f.families[series.Family{Tenant: c.Tenant, Stream: s.Stream, Name: string(s.Name), Job: job}]
+		if byName == nil || s.Stream != stream {
+			byName, stream = f.familiesOf(jobStream{c.Tenant, job, s.Stream}), s.Stream
+		}
+		family := byName[string(s.Name)]
 		if family == nil {
 			family = &sections{Family: series.Family{Tenant: c.Tenant, Stream: s.Stream, Name: string(s.Name), Job: job}, jobKeys: r.Keys}
-			f.families[family.Family] = family
+			byName[family.Name] = family
 			f.listed += int64(familyBytes + len(s.Name) + unpaid)
 			unpaid = 0
 		}
@@ -132,6 +145,16 @@ func (f *flusher) list(ctx context.Context, c signal.Chunk) error {
 		return err
 	}
 	return f.pacer.did(ctx, len(c.Data))
+}
+
+func (f *flusher) familiesOf(key jobStream) map[string]*sections {
+	byName := f.families[key]
+	if byName == nil {
+		byName = map[string]*sections{}
+		f.families[key] = byName
+		f.listed += jobBytes
+	}
+	return byName
 }
 
 // stretch is some families that follow each other.
@@ -159,7 +182,11 @@ func stretchesOf(families []*sections, size int) (stretches []stretch) {
 
 // writeFamilies writes and forgets all that is listed, and ends the blocks.
 func (f *flusher) writeFamilies(ctx context.Context) error {
-	inOrder := slices.SortedFunc(maps.Values(f.families), func(a, b *sections) int { return a.Compare(&b.Family) })
+	var inOrder []*sections
+	for _, byName := range f.families {
+		inOrder = slices.AppendSeq(inOrder, maps.Values(byName))
+	}
+	slices.SortFunc(inOrder, func(a, b *sections) int { return a.Compare(&b.Family) })
 	clear(f.families)
 	f.listed = 0
 	cores := int(min(int64(sched.Cores(ctx)), 1+f.memory/aheadBytes))

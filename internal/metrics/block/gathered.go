@@ -9,7 +9,6 @@ import (
 
 	"pail/internal/columns"
 	"pail/internal/metrics/series"
-	"pail/internal/sched"
 )
 
 // gathered is a series of a flush: its id, and where its set is.
@@ -26,6 +25,7 @@ type seriesList struct {
 	table []uint32
 	// order has a series' number in the low half of each item. The high half is for sorting.
 	order []uint64
+	pacer pacer
 }
 
 const leastTable = 64
@@ -85,8 +85,13 @@ func (l *seriesList) sort(ctx context.Context, items []uint64, equal, depth int)
 		set := l.set(numberIn(item))
 		return set[min(equal, len(set)):]
 	}
-	if len(items) <= few || depth == maxDepth {
-		return columns.Sort(ctx, items, func(a, b uint64) int { return bytes.Compare(rest(a), rest(b)) })
+	compare := func(a, b uint64) int { return bytes.Compare(rest(a), rest(b)) }
+	if len(items) <= few {
+		slices.SortFunc(items, compare)
+		return nil
+	}
+	if depth == maxDepth {
+		return columns.Sort(ctx, items, compare)
 	}
 	common := rest(items[0])
 	for _, item := range items[1:] {
@@ -94,9 +99,11 @@ func (l *seriesList) sort(ctx context.Context, items []uint64, equal, depth int)
 	}
 	equal += len(common)
 	for i, item := range items {
-		var key [keyBytes]byte // no set is the beginning of another, so the zeros after one decide nothing
-		copy(key[:], rest(item))
-		items[i] = uint64(binary.BigEndian.Uint32(key[:]))<<32 | uint64(numberIn(item))
+		key := rest(item)
+		if len(key) < keyBytes { // no set is the beginning of another, so the zeros after one decide nothing
+			key = append(make([]byte, 0, keyBytes), key...)[:keyBytes]
+		}
+		items[i] = uint64(binary.BigEndian.Uint32(key))<<32 | uint64(numberIn(item))
 	}
 	if len(items) < many {
 		slices.Sort(items)
@@ -109,7 +116,7 @@ func (l *seriesList) sort(ctx context.Context, items []uint64, equal, depth int)
 			n++
 		}
 		if n > 1 {
-			if err := cmp.Or(sched.Yield(ctx), l.sort(ctx, items[:n], equal+keyBytes, depth+1)); err != nil {
+			if err := cmp.Or(l.pacer.did(ctx, n*rowBytes), l.sort(ctx, items[:n], equal+keyBytes, depth+1)); err != nil {
 				return err
 			}
 		}

@@ -38,8 +38,13 @@ type Family struct {
 
 // Compare orders families as blocks do.
 func (f *Family) Compare(o *Family) int {
-	return cmp.Or(strings.Compare(f.Tenant, o.Tenant), cmp.Compare(f.Stream, o.Stream),
-		strings.Compare(f.Name, o.Name), strings.Compare(f.Job, o.Job))
+	if f.Tenant != o.Tenant || f.Stream != o.Stream {
+		return cmp.Or(strings.Compare(f.Tenant, o.Tenant), cmp.Compare(f.Stream, o.Stream))
+	}
+	if order := strings.Compare(f.Name, o.Name); order != 0 {
+		return order
+	}
+	return strings.Compare(f.Job, o.Job)
 }
 
 // ID tells apart the series of a family, given their Set and their tenant's seed.

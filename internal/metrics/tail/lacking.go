@@ -50,8 +50,7 @@ func (l *lacking) mayBeIn(g *pinnedGroup, f *series.Filter) bool {
 
 func (l *lacking) findLabels(pairs *pairList, sought *series.Sought) {
 	l.labels = 1 << otherLabels
-	for label, first := range pairs.firsts {
-		pair := pairs.pair(int(first))
+	for label, pair := range pairs.eachLabel {
 		if name, _ := pair.Split(); sought.Label == "" && sought.LacksPair(pair) || sought.Label != "" && string(name) == sought.Label {
 			l.labels |= 1 << label
 		}

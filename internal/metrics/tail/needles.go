@@ -93,7 +93,7 @@ func (l *pairList) beginningWith(text []byte) needles {
 		return nil
 	}
 	found := needles{}
-	label := l.findLabel(text)
+	label, _ := l.findLabel(text)
 	for number := 0; len(found) <= maxSievedNeedles; number++ {
 		skipped := bytes.IndexByte(l.labels[number:], label)
 		if skipped < 0 {

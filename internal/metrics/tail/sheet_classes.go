@@ -112,10 +112,10 @@ type chosenLabels struct {
 
 // in returns those of a group. All that share a number count as chosen.
 func (c *chosenLabels) in(g *pinnedGroup, chooses func(series.Pair) bool) labelSet {
-	if c.of != g.symbols || c.count != len(g.pairs.firsts) {
-		*c = chosenLabels{g.symbols, len(g.pairs.firsts), 1 << otherLabels}
-		for label, first := range g.pairs.firsts {
-			if chooses(g.pairs.pair(int(first))) {
+	if c.of != g.symbols || c.count != len(g.pairs.names) {
+		*c = chosenLabels{g.symbols, len(g.pairs.names), 1 << otherLabels}
+		for label, name := range g.pairs.eachLabel {
+			if chooses(name) {
 				c.labels |= 1 << label
 			}
 		}

@@ -27,9 +27,10 @@ type symbols struct {
 type pairList struct {
 	text []byte
 	ends []int
-	// labels has the number of each pair's label, and firsts the first pair of each label.
+	// labels has the number of each pair's label.
 	labels []uint8
-	firsts []uint32
+	// names has a pair with some short value for each label, after its length. A scan of many jobs reads them all, so they lie together.
+	names []byte
 }
 
 // otherLabels is the number that all labels share for which a labelSet has no room.
@@ -40,16 +41,30 @@ type labelSet uint64
 
 func (s labelSet) has(label uint8) bool { return s>>(label%64)&1 != 0 }
 
-// findLabel returns the number that a pair's label has, or would get.
-func (l *pairList) findLabel(p series.Pair) uint8 {
-	name := p[:min(len(p), 2+bytes.IndexByte(p[min(1, len(p)):], '"'))] // with its quotes
-	for label, first := range l.firsts {
-		if bytes.HasPrefix(l.pair(int(first)), name) {
-			return uint8(label)
+// eachLabel yields the number of each label, and a pair that has its name.
+func (l *pairList) eachLabel(yield func(uint8, series.Pair) bool) {
+	for label, rest := uint8(0), l.names; len(rest) > 0; label++ {
+		var name []byte
+		if name, rest = nextBytes(rest); !yield(label, name) {
+			return
 		}
 	}
-	return uint8(len(l.firsts))
 }
+
+// findLabel returns the number that a pair's label has, or would get.
+func (l *pairList) findLabel(p series.Pair) (number uint8, known bool) {
+	name := nameOf(p)
+	for label, other := range l.eachLabel {
+		if bytes.HasPrefix(other, name) {
+			return label, true
+		}
+		number++
+	}
+	return number, number == otherLabels
+}
+
+// nameOf returns it with its quotes.
+func nameOf(p series.Pair) []byte { return p[:min(len(p), 2+bytes.IndexByte(p[min(1, len(p)):], '"'))] }
 
 func (l *pairList) pair(number int) series.Pair {
 	start := 0
@@ -102,9 +117,10 @@ func (s *symbols) intern(p series.Pair) uint32 {
 	s.byHash[hash] = uint32(len(s.ends))
 	s.stranded = s.stranded || p.IsSource() || p.IsReplica()
 	s.paired = s.paired || p.NamesReplica()
-	label := s.findLabel(p)
-	if int(label) == len(s.firsts) && label != otherLabels {
-		s.firsts = append(s.firsts, uint32(len(s.ends)))
+	label, known := s.findLabel(p)
+	if name := nameOf(p); !known {
+		const anyValue = `:"x"`
+		s.names = append(append(binary.AppendUvarint(s.names, uint64(len(name)+len(anyValue))), name...), anyValue...)
 	}
 	s.labels = append(s.labels, label)
 	s.text = append(s.text, p...)
@@ -114,5 +130,5 @@ func (s *symbols) intern(p series.Pair) uint32 {
 
 func (s *symbols) size() int {
 	const perHash = 26
-	return cap(s.text) + 8*cap(s.ends) + cap(s.labels) + 4*cap(s.firsts) + perHash*len(s.byHash)
+	return cap(s.text) + 8*cap(s.ends) + cap(s.labels) + cap(s.names) + perHash*len(s.byHash)
 }
