@@ -242,15 +242,20 @@ func (d *otlpDecoder) span(start, end pcommon.Timestamp) {
 
 func (d *otlpDecoder) prepareGauge(p pmetric.NumberDataPoint) {
 	d.mend(p.Exemplars())
-	if p.Exemplars().Len() == 0 {
-		return
+	if p.Exemplars().Len() > 0 {
+		d.point.exemplars = d.carry(p.Exemplars())
 	}
+}
+
+// carry takes some exemplars away, and returns them translated, in order of time.
+func (d *otlpDecoder) carry(exemplars pmetric.ExemplarSlice) (translated []exemplar.Exemplar) {
 	carried := d.carrier.metric.Sum().DataPoints().At(0).Exemplars()
 	carried.RemoveIf(func(pmetric.Exemplar) bool { return true })
-	p.Exemplars().MoveAndAppendTo(carried)
-	d.intercept = func(found []exemplar.Exemplar) { d.point.exemplars = found }
+	exemplars.MoveAndAppendTo(carried)
+	d.intercept = func(found []exemplar.Exemplar) { translated = found }
 	d.translate(d.carrier)
 	d.intercept = nil
+	return translated
 }
 
 // prepareHistogram gives a point without a count that of its buckets. The translator makes the last bucket from it.

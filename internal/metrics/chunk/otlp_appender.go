@@ -1,10 +1,10 @@
 package chunk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/exemplar"
@@ -67,16 +67,20 @@ func (a *appender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, f 
 	a.resourceSeries(set)
 	a.named = metricNames{family: opts.MetricFamilyName, kind: opts.Metadata.Type, unit: opts.Metadata.Unit}
 	a.addSample(t, f, h)
-	for _, e := range slices.Concat(opts.Exemplars, a.point.exemplars) {
-		if e.Ts == 0 {
-			e.Ts = t
-		}
-		a.Exemplar(e)
-	}
+	a.addExemplars(t, opts.Exemplars)
+	a.addExemplars(t, a.point.exemplars)
 	if a.isUndescribed() {
 		a.describeMetric(opts.MetricFamilyName, opts.Metadata)
 	}
 	return 0, nil
+}
+
+// addExemplars gives those without a time that of their sample.
+func (a *appender) addExemplars(t int64, exemplars []exemplar.Exemplar) {
+	for _, e := range exemplars {
+		e.Ts = cmp.Or(e.Ts, t)
+		a.Exemplar(e)
+	}
 }
 
 // isUndescribed reports whether the job of the current series lacks the current metric's metadata.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/model/value"
 	"go.opentelemetry.io/collector/pdata/pcommon"
@@ -15,7 +16,7 @@ import (
 
 // usual makes the rows of a usual point without the translator, which builds and sorts all the labels of every bucket as text.
 //
-// A point is usual if it is a gauge's, a sum's or a classic histogram's, has no exemplar, and has no two labels of one name.
+// A point is usual if it is a classic histogram's, or a gauge's or a sum's without exemplars, and has no two labels of one name.
 // The translator must have taken a point of such a metric before. It gets all other points, and so decides every clash and every name.
 type usual struct {
 	known *knownNames // nil if no point is usual
@@ -83,46 +84,73 @@ func (d *otlpDecoder) addUsualNumber(p pmetric.NumberDataPoint, attributes pcomm
 		number = float64(p.IntValue())
 	}
 	d.labels = append(d.labels[:0], d.usual.labels...)
-	d.addUsualSample(p.Timestamp(), p.Flags(), number)
+	d.addUsualSample(p.Timestamp(), p.Flags(), number, nil)
 	return true
 }
 
 func (d *otlpDecoder) addUsualHistogram(p pmetric.HistogramDataPoint, attributes pcommon.Map) bool {
 	u := &d.usual
 	bucket, last := d.nameSymbol(u.names.bucket), d.textSymbol(model.BucketLabel, "+Inf")
-	if p.Exemplars().Len() > 0 || !d.readLabels(attributes, bucket, last) {
+	if !d.readLabels(attributes, bucket, last) {
 		return false
 	}
 	nameAt, boundAt := slices.Index(u.labels, bucket), slices.Index(u.labels, last)
-	add := func(name, bound uint32, number float64) {
+	exemplars := d.carryAsSent(p.Exemplars())
+	// add gives a series the next so many exemplars.
+	add := func(name, bound uint32, number float64, own int) {
 		d.labels = append(d.labels[:0], u.labels...)
 		if d.labels[nameAt], d.labels[boundAt] = name, bound; bound == absent {
 			d.labels = slices.Delete(d.labels, boundAt, boundAt+1)
 		}
-		d.addUsualSample(p.Timestamp(), p.Flags(), number)
+		slices.SortFunc(exemplars[:own], exemplar.Compare)
+		d.addUsualSample(p.Timestamp(), p.Flags(), number, exemplars[:own])
+		exemplars = exemplars[own:]
 	}
 	if p.HasSum() {
-		add(d.nameSymbol(u.names.sum), absent, p.Sum())
+		add(d.nameSymbol(u.names.sum), absent, p.Sum(), 0)
 	}
-	add(d.nameSymbol(u.names.count), absent, float64(p.Count()))
+	add(d.nameSymbol(u.names.count), absent, float64(p.Count()), 0)
 	var total uint64
 	for i := 0; i < min(p.ExplicitBounds().Len(), p.BucketCounts().Len()) && !d.full(); i++ {
 		total += p.BucketCounts().At(i)
 		if upper := p.ExplicitBounds().At(i); !math.IsInf(upper, 1) {
-			add(bucket, d.boundSymbol(i, upper), float64(total))
+			own := slices.IndexFunc(exemplars, func(e exemplar.Exemplar) bool { return e.Value > upper })
+			if own < 0 {
+				own = len(exemplars)
+			}
+			add(bucket, d.boundSymbol(i, upper), float64(total), own)
 		}
 	}
-	add(bucket, last, float64(p.Count()))
+	add(bucket, last, float64(p.Count()), len(exemplars))
 	return true
 }
 
+// carryAsSent is carry, but keeps their order, which decides their buckets. So they travel with their places for times.
+func (d *otlpDecoder) carryAsSent(exemplars pmetric.ExemplarSlice) []exemplar.Exemplar {
+	if exemplars.Len() == 0 {
+		return nil
+	}
+	times := make([]int64, exemplars.Len())
+	for i, e := range exemplars.All() {
+		times[i] = e.Timestamp().AsTime().UnixMilli()
+		e.SetTimestamp(pcommon.Timestamp(time.Duration(i) * time.Millisecond))
+	}
+	translated := d.carry(exemplars)
+	for i := range translated {
+		translated[i].Ts = times[i]
+	}
+	return translated
+}
+
 // addUsualSample adds a sample of the series with d.labels.
-func (d *otlpDecoder) addUsualSample(at pcommon.Timestamp, flags pmetric.DataPointFlags, number float64) {
+func (d *otlpDecoder) addUsualSample(at pcommon.Timestamp, flags pmetric.DataPointFlags, number float64, exemplars []exemplar.Exemplar) {
 	if flags.NoRecordedValue() {
 		number = math.Float64frombits(value.StaleNaN)
 	}
 	d.problem = d.identify()
-	d.addSample(int64(at)/time.Millisecond.Nanoseconds(), number, nil)
+	t := int64(at) / time.Millisecond.Nanoseconds()
+	d.addSample(t, number, nil)
+	d.addExemplars(t, exemplars)
 	if names := d.usual.names; d.isUndescribed() {
 		d.describeMetric(names.family, metadata.Metadata{Type: names.kind, Unit: names.unit, Help: d.single.metric.Description()})
 	}

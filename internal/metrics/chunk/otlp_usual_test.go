@@ -105,8 +105,14 @@ func drawMetric(random *rand.Rand, oddEvery int, m pmetric.Metric) {
 		p.SetStartTimestamp(pcommon.NewTimestampFromTime(at.Add(-oneOf(random, 0, time.Minute))))
 		p.SetFlags(pmetric.DefaultDataPointFlags.WithNoRecordedValue(random.IntN(10) == 0))
 		drawAttributes(random, oddEvery, p.Attributes())
-		if random.IntN(2*oddEvery) == 0 {
-			p.Exemplars().AppendEmpty().SetDoubleValue(0.5)
+		for random.IntN(3) == 0 {
+			e := p.Exemplars().AppendEmpty()
+			e.SetTimestamp(oneOf(random, 0, pcommon.NewTimestampFromTime(at), pcommon.NewTimestampFromTime(at.Add(-time.Second)), math.MaxUint64))
+			e.SetTraceID(pcommon.TraceID{byte(random.IntN(3))})
+			drawAttributes(random, oddEvery, e.FilteredAttributes())
+			if random.IntN(oddEvery) > 0 {
+				e.SetDoubleValue(oneOf(random, -1, 0.5, 1, 7, math.NaN()))
+			}
 		}
 	}
 }
