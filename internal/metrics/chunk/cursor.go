@@ -42,6 +42,12 @@ func (c *Cursor) Reset(b Body) {
 	c.value = nil
 }
 
+// Release lets go of the chunk.
+func (c *Cursor) Release() {
+	clear(c.pairs[:cap(c.pairs)])
+	c.chunk, c.labels.table, c.labels.steps, c.points.B, c.value = nil, nil, nil, nil, nil
+}
+
 // Next moves to the next series, and reports whether there is one.
 func (c *Cursor) Next() bool {
 	for c.pointsLeft > 0 {

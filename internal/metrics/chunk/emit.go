@@ -34,7 +34,10 @@ func (b *Builder) Finish() (signal.Write, error) {
 	b.scratch.labels.symbols = &b.symbols
 	b.scratch.labels.chunk = 0
 	slices.SortFunc(b.sections, func(x, y section) int {
-		return cmp.Or(cmp.Compare(x.job, y.job), cmp.Compare(x.piece, y.piece), cmp.Compare(x.first, y.first))
+		if x.job != y.job {
+			return cmp.Compare(x.job, y.job)
+		}
+		return cmp.Compare(uint64(x.piece)<<32|uint64(x.first), uint64(y.piece)<<32|uint64(y.first))
 	})
 	for rest := b.sections; len(rest) > 0; {
 		n := 1

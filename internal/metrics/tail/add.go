@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"pail/internal/base/keys"
-	"pail/internal/metrics/chunk"
 	"pail/internal/metrics/series"
 	"pail/internal/signal"
 )
@@ -12,6 +11,7 @@ import (
 // Add implements signal.Tail.
 func (t *Tail) Add(commit signal.Ref, chunks []signal.Chunk) error {
 	defer t.reader.Release()
+	defer t.batch.release()
 	defer t.arrive(commit)
 	for _, c := range chunks {
 		if err := t.addChunk(commit, c); err != nil {
@@ -44,8 +44,7 @@ func (t *Tail) addChunk(commit signal.Ref, c signal.Chunk) error {
 	defer func(before int64) { t.bytes.Add(s.bytes - before) }(s.bytes)
 	oldest := int64(math.MaxInt64)
 	defer func() { t.note(commit, reach{metric: hashOf(c.Tenant, ""), oldest: oldest}) }()
-	defer t.batch.reset()
-	for t.batch.read(r, &t.cursor) {
+	for t.batch.read(r) {
 		sections := t.batch.sections
 		for i := range sections {
 			sections[i].family = t.family(s, sections[i].Stream, sections[i].Name)
@@ -53,8 +52,7 @@ func (t *Tail) addChunk(commit signal.Ref, c signal.Chunk) error {
 		t.batch.locate()
 		for i := range sections {
 			section := &sections[i]
-			t.cursor.Reset(section.Body)
-			first, err := s.add(section.family, commit, &t.cursor, t.keys, section.at)
+			first, err := s.add(section, commit, t.keys)
 			if section.Stream == series.Samples {
 				oldest = min(oldest, first)
 				t.note(commit, reach{metric: section.family.hash, oldest: first})
@@ -67,12 +65,13 @@ func (t *Tail) addChunk(commit signal.Ref, c signal.Chunk) error {
 	return r.Err()
 }
 
-// add logs the points of a section whose keys are in r, and returns the time of the oldest. It looks first at some place.
-func (s *service) add(f *family, commit signal.Ref, c *chunk.Cursor, r keys.Range, likely place) (oldest int64, err error) {
+// add logs the points of a section whose keys are in r, and returns the time of the oldest.
+func (s *service) add(section *arriving, commit signal.Ref, r keys.Range) (oldest int64, err error) {
+	f, c, likely := section.family, &section.cursor, section.at
 	oldest = math.MaxInt64
 	log := logWriter{commit: commit}
 	points := 0
-	for c.Next() {
+	for more := !section.isEmpty; more; more = c.Next() {
 		if !r.Contains(series.Key(s.keys, c.ID)) {
 			continue
 		}

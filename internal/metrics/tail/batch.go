@@ -1,8 +1,9 @@
 package tail
 
 import (
+	"slices"
+
 	"pail/internal/metrics/chunk"
-	"pail/internal/metrics/series"
 )
 
 // batchSections is about as many as the processor can wait for at once, a few times over.
@@ -15,37 +16,46 @@ const batchSections = 48
 // A batch changes nothing, and what it finds is only a guess.
 type batch struct {
 	sections []arriving
+	used     int    // of their room, since the last release
 	touched  uint64 // keeps the compiler from leaving the reads out
 }
 
 // arriving is a section, and what is known of its first series.
 type arriving struct {
 	chunk.Section
-	family *family
-	id     series.StrandID
-	at     place
-	group  *group // of that place, or nil
+	cursor  chunk.Cursor // stands at that series
+	isEmpty bool
+	family  *family
+	at      place
 }
 
-func (b *batch) reset() {
-	clear(b.sections)
-	b.sections = b.sections[:0]
+// release lets go of the chunks and of the families.
+func (b *batch) release() {
+	all := b.sections[:b.used]
+	b.used = 0
+	for i := range all {
+		s := &all[i]
+		s.cursor.Release()
+		s.Section, s.family = chunk.Section{}, nil
+	}
 }
 
 // read takes the next sections, and reports whether there were any.
-func (b *batch) read(r *chunk.Reader, c *chunk.Cursor) bool {
-	b.reset()
-	var section chunk.Section
-	for len(b.sections) < batchSections && r.Next(&section) {
-		c.Reset(section.Body)
-		c.Next() // whoever adds the section finds what is wrong with it
-		b.sections = append(b.sections, arriving{Section: section, id: c.StrandID()})
+func (b *batch) read(r *chunk.Reader) bool {
+	all := slices.Grow(b.sections[:0], batchSections)[:batchSections]
+	count := 0
+	for ; count < len(all) && r.Next(&all[count].Section); count++ {
+		s := &all[count]
+		s.cursor.Reset(s.Body)
+		s.isEmpty = !s.cursor.Next()
 	}
-	return len(b.sections) > 0
+	b.sections, b.used = all[:count], max(b.used, min(count+1, len(all)))
+	return count > 0
 }
 
 // locate finds the first series of each section, and reads what adding to it will need. The service is locked.
 func (b *batch) locate() {
+	const seriesBytes = 6 // about, in a section
 	var sum uint64
 	for i := range b.sections {
 		f := b.sections[i].family
@@ -53,33 +63,30 @@ func (b *batch) locate() {
 	}
 	for i := range b.sections {
 		s := &b.sections[i]
+		s.at = 0
 		if p := &s.family.places; p.table != nil {
-			s.at = p.table[p.home(s.id.ID)] - 1
+			s.at = p.table[p.home(s.cursor.ID)] - 1
 		}
-	}
-	for i := range b.sections {
-		if s := &b.sections[i]; s.at != nowhere {
-			s.group = s.family.groups[s.at.group()]
-		}
-	}
-	for i := range b.sections {
-		if g := b.sections[i].group; g != nil {
-			sum += uint64(len(g.ids) + len(g.rests) + len(g.log))
-		}
-	}
-	for i := range b.sections {
-		if s := &b.sections[i]; s.group != nil {
-			sum += s.group.touchSlots(s.at.slot())
-		}
-	}
-	for i := range b.sections {
-		s := &b.sections[i]
-		s.at = s.family.find(s.id, s.at)
 	}
 	for i := range b.sections {
 		if s := &b.sections[i]; s.at != nowhere {
 			g := s.family.groups[s.at.group()]
-			if sum += g.touchSlots(s.at.slot()); len(g.log) < cap(g.log) {
+			sum += uint64(len(g.ids) + len(g.rests) + len(g.log))
+		}
+	}
+	for i := range b.sections {
+		if s := &b.sections[i]; s.at != nowhere {
+			sum += s.family.groups[s.at.group()].touchSlots(s.at.slot(), s.Body.Len()/seriesBytes)
+		}
+	}
+	for i := range b.sections {
+		s := &b.sections[i]
+		s.at = s.family.find(s.cursor.StrandID(), s.at)
+	}
+	for i := range b.sections {
+		if s := &b.sections[i]; s.at != nowhere {
+			g := s.family.groups[s.at.group()]
+			if len(g.log) < cap(g.log) {
 				sum += uint64(g.log[:len(g.log)+1][len(g.log)])
 			}
 			if g.sheet != nil {
@@ -90,12 +97,12 @@ func (b *batch) locate() {
 	b.touched += sum
 }
 
-// touchSlots reads the ids of some slots from one on.
-func (g *group) touchSlots(first int) uint64 {
+// touchSlots reads the ids of the slots from one on, and of about so many more.
+func (g *group) touchSlots(first, more int) uint64 {
 	const idsInLine = 8
-	last := len(g.ids) - 1
-	if first > last {
+	if first >= len(g.ids) {
 		return 0
 	}
-	return g.ids[first] + g.ids[min(first+idsInLine, last)] + g.ids[min(first+2*idsInLine, last)] + uint64(g.rests[first]+g.rests[min(first+2*idsInLine, last)])
+	last := min(first+min(more, 2*idsInLine), len(g.ids)-1)
+	return g.ids[first] + g.ids[(first+last)/2] + g.ids[last] + uint64(g.rests[first]+g.rests[last])
 }

@@ -54,7 +54,6 @@ type Tail struct {
 	asking sync.RWMutex
 
 	reader  chunk.Reader // Add's
-	cursor  chunk.Cursor
 	batch   batch
 	reaches []reach
 }
