@@ -133,6 +133,15 @@ func (t *table) read(in *wire.Reader, seed uint64) {
 	}
 }
 
+// PairCount returns how many distinct pairs the chunk has.
+func (r *Reader) PairCount() int { return len(r.table.pairs) }
+
+// Pair returns one of them by its number.
+func (r *Reader) Pair(number uint32) series.Pair {
+	p := &r.table.pairs[number]
+	return r.table.text[p.start:p.end:p.end]
+}
+
 // Memory returns what r holds besides its chunk, for as long as it or a Body of it is kept.
 func (r *Reader) Memory() int {
 	return int(unsafe.Sizeof(*r)) + cap(r.buffer) + cap(r.table.pairs)*int(unsafe.Sizeof(tablePair{}))

@@ -119,14 +119,15 @@ func mayRepeat(value []byte) bool { return len(value) > 1 && len(value) <= serie
 
 // Pairs returns the labels of the current series, valid until Next.
 func (c *Cursor) Pairs() []series.Pair {
-	t := &c.chunk.table
 	c.pairs = c.pairs[:0]
 	for _, number := range c.labels.pairs {
-		p := &t.pairs[number]
-		c.pairs = append(c.pairs, t.text[p.start:p.end:p.end])
+		c.pairs = append(c.pairs, c.chunk.Pair(number))
 	}
 	return c.pairs
 }
+
+// Numbers returns those of the current series' pairs in their chunk, valid until Next.
+func (c *Cursor) Numbers() []uint32 { return c.labels.pairs }
 
 // Err reports whether the section, which has been read to its end, was damaged.
 func (c *Cursor) Err() error {

@@ -3,7 +3,6 @@ package tail
 import (
 	"math"
 
-	"pail/internal/base/keys"
 	"pail/internal/metrics/series"
 	"pail/internal/signal"
 )
@@ -12,6 +11,7 @@ import (
 func (t *Tail) Add(commit signal.Ref, chunks []signal.Chunk) error {
 	defer t.reader.Release()
 	defer t.batch.release()
+	defer t.numbering.release()
 	defer t.arrive(commit)
 	for _, c := range chunks {
 		if err := t.addChunk(commit, c); err != nil {
@@ -44,6 +44,7 @@ func (t *Tail) addChunk(commit signal.Ref, c signal.Chunk) error {
 	defer func(before int64) { t.bytes.Add(s.bytes - before) }(s.bytes)
 	oldest := int64(math.MaxInt64)
 	defer func() { t.note(commit, reach{metric: hashOf(c.Tenant, ""), oldest: oldest}) }()
+	t.numbering.begin(r, s.symbols)
 	for t.batch.read(r) {
 		sections := t.batch.sections
 		for i := range sections {
@@ -52,7 +53,7 @@ func (t *Tail) addChunk(commit signal.Ref, c signal.Chunk) error {
 		t.batch.locate()
 		for i := range sections {
 			section := &sections[i]
-			first, err := s.add(section, commit, t.keys)
+			first, err := t.addSection(s, section, commit)
 			if section.Stream == series.Samples {
 				oldest = min(oldest, first)
 				t.note(commit, reach{metric: section.family.hash, oldest: first})
@@ -65,26 +66,26 @@ func (t *Tail) addChunk(commit signal.Ref, c signal.Chunk) error {
 	return r.Err()
 }
 
-// add logs the points of a section whose keys are in r, and returns the time of the oldest.
-func (s *service) add(section *arriving, commit signal.Ref, r keys.Range) (oldest int64, err error) {
+// addSection logs the points that have the tail's keys, and returns the time of the oldest.
+func (t *Tail) addSection(s *service, section *arriving, commit signal.Ref) (oldest int64, err error) {
 	f, c, likely := section.family, &section.cursor, section.at
 	oldest = math.MaxInt64
 	log := logWriter{commit: commit}
 	points := 0
 	for more := !section.isEmpty; more; more = c.Next() {
-		if !r.Contains(series.Key(s.keys, c.ID)) {
+		if !t.keys.Contains(series.Key(s.keys, c.ID)) {
 			continue
 		}
 		at := f.find(c.StrandID(), likely)
 		if at == nowhere {
-			at = s.create(f, c.StrandID(), c.Pairs())
+			at = s.create(f, c.StrandID(), func(in *symbols) []uint32 { return t.numbering.numbersOf(c, in) })
 		}
 		likely = at + 1 // a sender lists its series in the same order each time
 		g := f.groups[at.group()]
-		for t, value := c.Point(); value != nil; t, value = c.Point() {
-			s.bytes += log.append(g, t, at.slot(), value)
+		for time, value := c.Point(); value != nil; time, value = c.Point() {
+			s.bytes += log.append(g, time, at.slot(), value)
 			points++
-			oldest = min(oldest, t)
+			oldest = min(oldest, time)
 		}
 	}
 	log.endRecord()

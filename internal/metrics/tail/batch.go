@@ -63,9 +63,15 @@ func (b *batch) locate() {
 	}
 	for i := range b.sections {
 		s := &b.sections[i]
+		if p := &s.family.places; p.table != nil {
+			sum += uint64(p.table[p.home(s.cursor.ID)])
+		}
+	}
+	for i := range b.sections {
+		s := &b.sections[i]
 		s.at = 0
 		if p := &s.family.places; p.table != nil {
-			s.at = p.table[p.home(s.cursor.ID)] - 1
+			s.at = p.at(p.skip(p.home(s.cursor.ID), s.cursor.ID))
 		}
 	}
 	for i := range b.sections {

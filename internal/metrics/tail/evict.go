@@ -33,7 +33,7 @@ func (w *sweeper) evict(s *service, f *family, index int) {
 		}
 		moved[slot] = uint16(len(next.ids))
 		pairs = g.symbols.appendPairs(pairs[:0], numbers)
-		next.append(id, pairs)
+		next.append(id, next.symbols.numbersOf(pairs))
 		if slot < len(g.last) {
 			next.last = append(next.last, g.last[slot])
 		}

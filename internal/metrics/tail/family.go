@@ -3,6 +3,7 @@ package tail
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -12,6 +13,8 @@ import (
 const (
 	slotBits  = 9
 	groupSize = 1 << slotBits
+	// A family with manyGroups takes the memory for each further one at once.
+	manyGroups = 2
 	// newSeriesBytes is what a series is taken to cost besides its labels, until the next Trim counts.
 	newSeriesBytes = 36
 	// serviceBytes is about what a service and its empty maps take.
@@ -70,8 +73,8 @@ type group struct {
 	sheet    *sheet // or nil
 }
 
-// create adds a series to one of s's families, and counts its memory.
-func (s *service) create(f *family, id series.StrandID, pairs []series.Pair) place {
+// create adds a series to one of s's families, and counts its memory. It asks for the numbers of its pairs in its group's symbols.
+func (s *service) create(f *family, id series.StrandID, numbersIn func(*symbols) []uint32) place {
 	for f.open < len(f.groups) && len(f.groups[f.open].ids) == groupSize {
 		f.open++
 	}
@@ -83,26 +86,34 @@ func (s *service) create(f *family, id series.StrandID, pairs []series.Pair) pla
 	at := placeOf(f.open, len(g.ids))
 	f.fitPlaces()
 	before := cap(g.labels) + g.symbols.size()
-	g.append(id, pairs)
-	if g.symbols.stranded {
-		f.strands = max(f.strands, series.StrandsOf(pairs))
+	if f.open >= manyGroups && len(g.ids) == 0 {
+		g.makeRoom(len(f.groups[f.open-1].labels))
 	}
+	numbers := numbersIn(g.symbols)
+	g.append(id, numbers)
+	f.strands = max(f.strands, g.symbols.strandsOf(numbers))
 	s.bytes += int64(newSeriesBytes + cap(g.labels) + g.symbols.size() - before)
 	f.list(id.ID, at)
 	return at
+}
+
+// makeRoom spares an empty group from growing, step by step, until it is full.
+func (g *group) makeRoom(labelBytes int) {
+	g.ids, g.rests, g.labels = make([]uint64, 0, groupSize), make([]uint32, 0, groupSize), slices.Grow([]byte(nil), labelBytes+labelBytes/32)
 }
 
 func (g *group) idOf(slot int) series.StrandID {
 	return series.StrandID{ID: g.ids[slot], Rest: g.rests[slot]}
 }
 
-func (g *group) append(id series.StrandID, pairs []series.Pair) {
-	numbers := g.symbols.appendNumbers(make([]byte, 0, 64), pairs)
-	for _, number := range g.symbols.last[:len(pairs)] {
-		g.labelSet |= 1 << g.symbols.labels[number]
+func (g *group) append(id series.StrandID, numbers []uint32) {
+	encoded, labels, set := make([]byte, 0, 64), g.symbols.labels, g.labelSet
+	for _, number := range numbers {
+		encoded = binary.AppendUvarint(encoded, uint64(number))
+		set |= 1 << labels[number]
 	}
-	g.ids, g.rests = append(g.ids, id.ID), append(g.rests, id.Rest)
-	g.labels = append(binary.AppendUvarint(g.labels, uint64(len(numbers))), numbers...)
+	g.ids, g.rests, g.labelSet = append(g.ids, id.ID), append(g.rests, id.Rest), set
+	g.labels = append(binary.AppendUvarint(g.labels, uint64(len(encoded))), encoded...)
 	if len(g.ids) == groupSize {
 		g.sieve = sieveOf(g)
 	}

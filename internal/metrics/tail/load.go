@@ -273,7 +273,7 @@ func (l *Loader) findPlaces(s *service, batch []loaded) *family {
 		at = f.find(one.id, at+1)
 		if at == nowhere {
 			count := l.splitter.Next(l.data.B[one.start:one.parts], notePair)
-			at = s.create(f, one.id, l.pairs[:count])
+			at = s.create(f, one.id, func(in *symbols) []uint32 { return in.numbersOf(l.pairs[:count]) })
 		}
 		one.at = at
 	}

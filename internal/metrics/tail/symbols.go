@@ -83,17 +83,28 @@ func (l *pairList) appendPairs(dst []series.Pair, numbers []byte) []series.Pair 
 	return dst
 }
 
-// appendNumbers interns the pairs of a series, and appends their numbers as varints.
-func (s *symbols) appendNumbers(dst []byte, pairs []series.Pair) []byte {
+// numbersOf interns the pairs of a series, and returns their numbers until the next call.
+func (s *symbols) numbersOf(pairs []series.Pair) []uint32 {
 	for i, p := range pairs {
 		if i == len(s.last) {
 			s.last = append(s.last, s.intern(p))
 		} else if !bytes.Equal(s.pair(int(s.last[i])), p) {
 			s.last[i] = s.intern(p)
 		}
-		dst = binary.AppendUvarint(dst, uint64(s.last[i]))
 	}
-	return dst
+	return s.last[:len(pairs)]
+}
+
+// strandsOf looks at one series.
+func (s *symbols) strandsOf(numbers []uint32) series.Strands {
+	if !s.stranded {
+		return series.NoStrands
+	}
+	pairs := make([]series.Pair, 0, 16)
+	for i := 0; i < len(numbers) && !series.HasSource(pairs); i++ {
+		pairs = append(pairs, s.pair(int(numbers[i])))
+	}
+	return series.StrandsOf(pairs)
 }
 
 // find returns a pair's number, or else the hash under which it would be listed.

@@ -53,9 +53,10 @@ type Tail struct {
 	// asking is read-locked while a scan asks which commits of a log it sees.
 	asking sync.RWMutex
 
-	reader  chunk.Reader // Add's
-	batch   batch
-	reaches []reach
+	reader    chunk.Reader // Add's
+	batch     batch
+	numbering numbering
+	reaches   []reach
 }
 
 // service holds the families of one tenant and job.
