@@ -126,7 +126,7 @@ func (e extreme) write(t *testing.T, tenant string, first, end int, sent *digest
 				if err := b.Begin(stream, shared); err != nil {
 					return err
 				}
-				if err := b.Add(group.Row{Time: uint64(epoch) + uint64(i), Line: []byte(r.text), Pairs: own}); err != nil {
+				if err := b.Add(&group.Row{Time: uint64(epoch) + uint64(i), Line: []byte(r.text), Pairs: own}); err != nil {
 					return err
 				}
 			}

@@ -68,7 +68,7 @@ func serialsWithExtras(t *testing.T, bytes int) (serials []uint64) {
 		require.NoError(t, b.Begin(group.AppendPair(nil, []byte("a"), []byte("b")), nil))
 		for _, size := range []int{bytes, 0} {
 			for range group.MaxRows {
-				require.NoError(t, b.Add(group.Row{Time: uint64(epoch), Extra: group.AppendPair(nil, []byte("flags_2"), make([]byte, size))}))
+				require.NoError(t, b.Add(&group.Row{Time: uint64(epoch), Extra: group.AppendPair(nil, []byte("flags_2"), make([]byte, size))}))
 			}
 		}
 		return nil

@@ -63,7 +63,7 @@ var levelPairs = func() (pairs [derive.Fatal + 1][]byte) {
 
 // add is group.Builder.Add for a row with an OTLP severity number, or zero. The
 // decoder has put in l.own what the row's metadata states, and has no use for the memory after r.Pairs.
-func (l *labeller) add(r group.Row, severity int32) error {
+func (l *labeller) add(r *group.Row, severity int32) error {
 	if inID, better, needed := l.level(severity, r.Line); needed {
 		r.Pairs = append(r.Pairs, levelPairs[inID]...)
 		if l.builder.MayBeOld(r.Time) {

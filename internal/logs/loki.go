@@ -169,5 +169,5 @@ func (d *pushDecoder) addRow(time int64, line []byte) error {
 		return err
 	}
 	d.labeller.own.Set(d.list)
-	return d.labeller.add(group.Row{Time: uint64(time), Line: line, Pairs: pairs, Originals: originals}, 0)
+	return d.labeller.add(&group.Row{Time: uint64(time), Line: line, Pairs: pairs, Originals: originals}, 0)
 }

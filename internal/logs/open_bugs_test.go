@@ -65,7 +65,7 @@ func TestBugARetryThatAnOlderBuildReadDifferentlyCountsOnce(t *testing.T) {
 	s := newStore(t, nil)
 	s.commit(group.Build(sourceOf("t", "", nil), func(b *group.Builder) error { // as format 2 did, which knew no pail.labels
 		require.NoError(t, b.Begin(pair(nil, "service_name", "s"), pair(pair(nil, "pail_labels", "zone"), "zone", "a")))
-		return b.Add(group.Row{Time: uint64(epoch), Pairs: pair(nil, "detected_level", "unknown")})
+		return b.Add(&group.Row{Time: uint64(epoch), Pairs: pair(nil, "detected_level", "unknown")})
 	}))
 	s.commit(DecodeOTLP(sourceOf("t", "", nil), marshal(t, export)))
 	require.Len(t, s.read("t", always()), 1)

@@ -317,7 +317,7 @@ func (d *otlpDecoder) addRow(r *record, body value, pairs, extra []byte) error {
 	if row.Originals, err = d.originals.forRow(d.builder); err != nil {
 		return err
 	}
-	return d.labeller.add(row, int32(r.severity))
+	return d.labeller.add(&row, int32(r.severity))
 }
 
 func (r *record) set(f *pack.Fields) {

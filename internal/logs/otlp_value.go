@@ -63,6 +63,11 @@ func readValue(message []byte) (v value, err error) {
 	if text, rest, ok := cutShortField(message, stringValue); ok && len(rest) == 0 {
 		return value{kind: stringValue, bytes: text}, nil
 	}
+	if len(message) > 1 && message[0] == byte(intValue<<3) {
+		if number, n := protowire.ConsumeVarint(message[1:]); n == len(message)-1 {
+			return value{kind: intValue, number: number}, nil
+		}
+	}
 	f := pack.Message(message)
 	for f.Next() {
 		switch f.Num {

@@ -229,7 +229,7 @@ func serviceOf(stream []byte) []byte {
 }
 
 // Add adds a row after a call to Begin, or rejects it if it can never be valid.
-func (b *Builder) Add(r Row) error {
+func (b *Builder) Add(r *Row) error {
 	if len(r.Line) > MaxRowBytes {
 		b.Reject(ErrLongRow.Error())
 		return nil
@@ -247,22 +247,31 @@ func (b *Builder) Add(r Row) error {
 	case size > MaxRowBytes, size+len(r.Extra) > maxColumnBytes-hiddenBytes:
 		b.Reject(fmt.Sprintf("a line with its labels and metadata has %d bytes, and the limit is %d", size+len(r.Extra), MaxRowBytes))
 	default:
-		start := len(b.content.B)
-		b.content.Byte('r')
-		b.content.Fixed(r.Time)
-		b.content.Fixed(r.Observed)
-		extra := span{start: uint32(len(b.extras))}
+		b.keepRow(r, line)
+	}
+	return nil
+}
+
+// keepRow is given the row's line as valid text.
+func (b *Builder) keepRow(r *Row, line []byte) {
+	b.rows = append(b.rows, row{})
+	kept := &b.rows[len(b.rows)-1]
+	kept.time, kept.origin = int64(r.Time), b.current
+	start := len(b.content.B)
+	b.content.B = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(append(b.content.B, 'r'), r.Time), r.Observed)
+	kept.pairs = b.keep(r.Pairs)
+	kept.line = b.keep(line)
+	b.noteAnnex(start)
+	if len(r.Extra)+len(r.Originals) > 0 || len(line) != len(r.Line) {
+		kept.extra.start = uint32(len(b.extras))
 		b.extras = append(append(b.extras, r.Extra...), r.Originals...)
 		if len(line) != len(r.Line) { // U+FFFD is longer than the byte that it replaces
 			b.extras = AppendPair(b.extras, []byte(BytesName), base64.StdEncoding.AppendEncode(nil, r.Line))
 		}
-		extra.end = uint32(len(b.extras))
-		b.rows = append(b.rows, row{time: int64(r.Time), origin: b.current, extra: extra, pairs: b.keep(r.Pairs), line: b.keep(line)})
-		b.noteAnnex(start)
-		b.timeless = b.timeless || r.Time == 0
-		b.timed = b.timed || r.Time != 0
+		kept.extra.end = uint32(len(b.extras))
 	}
-	return nil
+	b.timeless = b.timeless || r.Time == 0
+	b.timed = b.timed || r.Time != 0
 }
 
 // Reject counts a row that can never be valid.

@@ -6,17 +6,20 @@ const recentBits = 10
 // new number, which costs only bytes. So it neither copies nor probes, and no choice of texts can slow it.
 type recent struct {
 	texts [][]byte
-	// slots holds numbers by hash. They are never cleared: a stale one leads to no text, or to another.
-	slots [1 << recentBits]uint32
+	slots [1 << recentBits]recentSlot // by hash
+	// round counts the resets. It goes into each check, so the slots need no clearing.
+	round uint32
 }
+
+type recentSlot struct{ check, number uint32 }
 
 // add keeps text, which must not change before reset.
 func (r *recent) add(text []byte, hash uint64) (number int, isNew bool) {
-	slot := &r.slots[hash>>(64-recentBits)]
-	if n := int(*slot); n < len(r.texts) && string(r.texts[n]) == string(text) {
+	slot, check := &r.slots[hash>>(64-recentBits)], uint32(hash)+r.round
+	if n := int(slot.number); slot.check == check && n < len(r.texts) && string(r.texts[n]) == string(text) {
 		return n, false
 	}
-	*slot = uint32(len(r.texts))
+	*slot = recentSlot{check, uint32(len(r.texts))}
 	r.texts = append(r.texts, text)
 	return len(r.texts) - 1, true
 }
@@ -24,6 +27,7 @@ func (r *recent) add(text []byte, hash uint64) (number int, isNew bool) {
 func (r *recent) reset() {
 	clear(r.texts)
 	r.texts = r.texts[:0]
+	r.round++
 }
 
 // size returns the memory that r has taken, with what it left behind as it grew.
