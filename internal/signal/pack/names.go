@@ -3,15 +3,17 @@ package pack
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 )
 
-// Glance is a hash of a name's length and ends, and far quicker than one of all its bytes. Its high bits are the best.
+// Glance is a hash of a name's length, ends and middle, and far quicker than one of all its bytes. Its high bits are the best.
 // It is for tables in which no choice of names can make clashes cost much.
 func Glance(name []byte) uint64 {
 	const golden = 0x9e3779b97f4a7c15
 	n := len(name)
 	if n >= 8 {
-		return (binary.LittleEndian.Uint64(name)*golden + binary.LittleEndian.Uint64(name[n-8:]) + uint64(n)) * golden
+		first, middle, last := binary.LittleEndian.Uint64(name), binary.LittleEndian.Uint64(name[n/2-4:]), binary.LittleEndian.Uint64(name[n-8:])
+		return (first*golden + bits.RotateLeft64(middle, 29) + last + uint64(n)) * golden
 	}
 	var all uint64
 	for _, c := range name {
