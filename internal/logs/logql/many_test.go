@@ -51,3 +51,23 @@ func TestManyValuesAndManySamplesAreAnswered(t *testing.T) {
 	}
 	require.Equal(t, []float64{25}, instant(samples, `quantile_over_time(0.5, {} | unwrap n [1h]) by ()`))
 }
+
+func TestSeriesThatGoroutinesShareAreCountedOnce(t *testing.T) {
+	for _, workers := range []int{1, 3} {
+		s := &shard{source: requests(30_000, "path=%d status=%d took=%d")}
+		s.source.workers = workers
+		s.source.batches = append(s.source.batches, s.source.batches[:len(s.source.batches)*2/3]...)
+		for _, inner := range []string{
+			`sum by (trace_id) (count_over_time({}[90s]))`, `avg_over_time({} | logfmt | unwrap took [1m]) by (trace_id)`,
+			`rate_counter({} | logfmt | keep took, trace_id | unwrap took [1m])`,
+		} {
+			for _, outer := range []string{"topk(7, %s)", "count(%s)"} {
+				want, err := ask(t.Context(), s, mustParse(t, fmt.Sprintf(outer, inner+" + 0")))
+				require.NoError(t, err)
+				got, err := ask(t.Context(), s, mustParse(t, fmt.Sprintf(outer, inner)))
+				require.NoError(t, err)
+				require.Equal(t, fmt.Sprint(want), fmt.Sprint(got), outer, inner)
+			}
+		}
+	}
+}

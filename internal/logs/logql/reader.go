@@ -162,6 +162,7 @@ func (r Reader) table(ctx context.Context, query *syntax.LogQuery, q request, me
 	q.question = askTable
 	replies, err := r.ask(ctx, query, q)
 	t := newTable(&q, memory.charge)
+	t.distinct = len(replies) == 1
 	for i := 0; i < len(replies) && err == nil; i++ {
 		err = sched.Yield(ctx)
 		if err == nil {

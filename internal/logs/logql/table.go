@@ -3,6 +3,7 @@ package logql
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -22,10 +23,12 @@ import (
 type table struct {
 	fold      fold
 	anySeries bool
-	memory    signal.Tab
-	charged   int64
-	keys      columns.Interner // of each series, as Row.AppendSeries makes them
-	latest    []int32          // for each series, the cell it last used
+	// distinct says that no series will be given twice, so that none need be looked for.
+	distinct bool
+	memory   signal.Tab
+	charged  int64
+	keys     columns.Interner // of each series, as Row.AppendSeries makes them
+	latest   []int32          // for each series, the cell it last used
 	// cellByPlace lacks the cells of series that have only one.
 	cellByPlace map[uint64]int32
 	cells       []storedCell
@@ -80,13 +83,37 @@ func (t *table) drain() []byte {
 	return encoded
 }
 
+// reset empties t, which has no lists of values. It keeps its room, which is paid for again as it fills.
+func (t *table) reset() {
+	_ = t.memory.Charge(-t.charged) // giving back cannot fail
+	t.memory.Unpaid = 0
+	t.keys.Reset()
+	clear(t.cellByPlace)
+	t.latest = t.latest[:0]
+	t.cells = t.cells[:0]
+	t.details = t.details[:0]
+}
+
+// withRoom adds half to a slice that is full. Append adds only a quarter to a large one, and so copies it twice as often.
+func withRoom[T any](s []T) []T {
+	if len(s) < cap(s) {
+		return s
+	}
+	return slices.Grow(s, len(s)/2)
+}
+
 // series returns the number of a series, which it adds if need be. One that passes a limit has none, and gets -1.
 func (t *table) series(key []byte) (int32, error) {
 	const seriesBytes = 40
 	if len(key) > maxSeriesBytes {
 		return -1, overLimit(maxSeriesBytes, "bytes of labels in one series")
 	}
-	id := t.keys.Add(key)
+	id := int32(t.keys.Len())
+	if t.distinct {
+		t.keys.Append(key)
+	} else {
+		id = t.keys.Add(key)
+	}
 	switch {
 	case int(id) < len(t.latest):
 		return id, nil
@@ -120,7 +147,7 @@ func (t *table) cellOf(series int32, s slice) (int32, error) {
 		return 0, overLimit(maxPoints, "samples")
 	}
 	t.latest[series] = int32(len(t.cells))
-	t.cells = append(t.cells, storedCell{series: series, slice: s})
+	t.cells = append(withRoom(t.cells), storedCell{series: series, slice: s})
 	if t.fold > foldBytes {
 		t.details = append(t.details, detail{})
 		bytes += cellBytes
@@ -136,6 +163,10 @@ func (t *table) put(series int32, s slice, p partial) error {
 	if err != nil {
 		return err
 	}
+	if t.fold == foldCount {
+		t.cells[i].count += p.count
+		return nil
+	}
 	if t.fold != foldValues {
 		c := t.cell(i)
 		t.fold.merge(&c.partial, p)
@@ -149,12 +180,17 @@ func (t *table) put(series int32, s slice, p partial) error {
 		t.values = append(t.values, nil)
 		bytes += listBytes
 	}
-	t.values[*list] = append(t.values[*list], p.value)
+	t.values[*list] = append(withRoom(t.values[*list]), p.value)
 	return t.memory.Add(bytes)
 }
 
 func (t *table) encode() []byte {
-	w := &wire.Writer{}
+	const usualCellBytes = 8
+	size := len(t.keys.Data) + t.keys.Len() + usualCellBytes*len(t.cells) + 2*binary.MaxVarintLen64
+	for _, list := range t.values {
+		size += 8 * len(list)
+	}
+	w := &wire.Writer{B: make([]byte, 0, size)}
 	w.Count(t.keys.Len())
 	for i := range t.keys.Len() {
 		w.Bytes(t.keys.At(i))
@@ -167,7 +203,6 @@ func (t *table) encode() []byte {
 		w.Uint(uint64(c.slice.last))
 		w.Int(c.count)
 		if t.fold == foldValues {
-			w.B = slices.Grow(w.B, 8*len(t.values[c.time]))
 			for _, value := range t.values[c.time] {
 				w.Fixed(math.Float64bits(value))
 			}
@@ -185,9 +220,21 @@ func (t *table) encode() []byte {
 	return w.B
 }
 
-// absorb merges an encoded table of these windows into t.
-func (t *table) absorb(ctx context.Context, encoded []byte, w windows) (err error) {
+// absorb merges into t an encoded table of these windows, or several that follow each other.
+func (t *table) absorb(ctx context.Context, encoded []byte, w windows) error {
 	r := wire.NewReader(encoded)
+	if t.distinct && t.anySeries && t.fold <= foldBytes { // the keys are then most of the bytes
+		t.keys.Data = slices.Grow(t.keys.Data, len(encoded))
+	}
+	for more := true; more; more = len(r.B) > 0 && r.Err() == nil {
+		if err := t.absorbOne(ctx, r, w); err != nil {
+			return err
+		}
+	}
+	return replyError(r.Done())
+}
+
+func (t *table) absorbOne(ctx context.Context, r *wire.Reader, w windows) (err error) {
 	ids := make([]int32, r.Count())
 	for i := range ids {
 		if ids[i], err = t.series(r.Bytes()); err != nil {
@@ -213,7 +260,7 @@ func (t *table) absorb(ctx context.Context, encoded []byte, w windows) (err erro
 			return err
 		}
 	}
-	return replyError(r.Done())
+	return nil
 }
 
 // readValues adds some to a cell that has one.

@@ -25,8 +25,12 @@ func (s *scan) table(ctx context.Context) ([]byte, error) {
 		s.selection.Ordered = true
 		names = append(slices.Clip(names), pipeline.PlaceName, pipeline.DelayName)
 	}
+	var shared *stripes
+	if s.anySeries && s.fold != foldValues {
+		shared = newStripes(s.request, s.source.Charge)
+	}
 	tallies, err := collect(ctx, s, names, func(w worker) *tally {
-		return &tally{scan: s, worker: w, table: newTable(s.request, s.source.Charge), counts: newHistograms(s.windows), series: -1, sliceMin: 1}
+		return &tally{scan: s, worker: w, shared: shared, table: newTable(s.request, s.source.Charge), counts: newHistograms(s.windows), series: -1, sliceMin: 1}
 	})
 	if err != nil {
 		return nil, err
@@ -34,17 +38,22 @@ func (s *scan) table(ctx context.Context) ([]byte, error) {
 	if len(tallies) == 0 {
 		return newTable(s.request, s.source.Charge).encode(), nil
 	}
+	var tables []*table
 	for _, t := range tallies {
+		tables = append(tables, t.table)
 		if err := t.counts.pourInto(t.table, s.windows); err != nil {
 			return nil, err
 		}
 	}
-	for _, other := range tallies[1:] {
-		if err := tallies[0].table.absorb(ctx, other.table.drain(), s.windows); err != nil {
+	if shared != nil && shared.used.Load() {
+		return shared.drain(ctx, tables)
+	}
+	for _, other := range tables[1:] {
+		if err := tables[0].absorb(ctx, other.drain(), s.windows); err != nil {
 			return nil, err
 		}
 	}
-	return tallies[0].table.drain(), nil
+	return tables[0].drain(), nil
 }
 
 // tally adds rows to a table. Neighbouring rows mostly share a slice and a
@@ -54,6 +63,7 @@ type tally struct {
 	worker
 	table  *table
 	counts histograms
+	shared *stripes // or nil
 
 	slice              slice
 	sliceMin, sliceMax int64
@@ -72,7 +82,23 @@ func (t *tally) seek(time int64) bool {
 	return !t.slice.empty()
 }
 
+// shareSeries moves them to the stripes, if they are many.
+func (t *tally) shareSeries() error {
+	if t.shared == nil || t.table.keys.Len() < manySeries {
+		return nil
+	}
+	if err := t.counts.pourInto(t.table, t.windows); err != nil {
+		return err
+	}
+	t.counts = newHistograms(t.windows)
+	t.series = -1
+	return t.shared.take(t.table)
+}
+
 func (t *tally) consume(ctx context.Context, b *Batch) error {
+	if err := t.shareSeries(); err != nil {
+		return err
+	}
 	if t.streamsOnly {
 		b = &Batch{Stream: b.Stream, Times: b.Times, Lines: b.Lines, Sorted: b.Sorted, Lengths: b.Lengths}
 	}
