@@ -174,21 +174,35 @@ func (g *generator) analyses() []*question {
 	}
 }
 
+// showLines has some questions see the whole week, on all cores.
+func (g *generator) showLines(all []*question) {
+	const slotsAtOnce = 16
+	for first := 0; first < g.slots(); first += slotsAtOnce {
+		slots := make([][]line, min(slotsAtOnce, g.slots()-first))
+		var work sync.WaitGroup
+		for i := range slots {
+			work.Go(func() { slots[i] = g.slot(first + i) })
+		}
+		work.Wait()
+		for _, q := range all {
+			work.Go(func() {
+				for _, lines := range slots {
+					for i := range lines {
+						q.see(&lines[i], g.end)
+					}
+				}
+			})
+		}
+		work.Wait()
+	}
+}
+
 func (g *generator) questions() (asked []dataset.Question) {
 	all := slices.Concat(g.needles(0), g.searches(), g.counts(), g.analyses())
 	for form := 1; form < needleForms; form++ {
 		all = append(all, g.needles(form)...)
 	}
-	evaluate := sync.OnceFunc(func() {
-		for n := range g.slots() {
-			lines := g.slot(n)
-			for _, q := range all {
-				for i := range lines {
-					q.see(&lines[i], g.end)
-				}
-			}
-		}
-	})
+	evaluate := sync.OnceFunc(func() { g.showLines(all) })
 	for _, q := range all {
 		q.points = map[point][]float64{}
 		form := dataset.Question{Name: q.name, Kind: q.kind, Pail: q.ofPail(g.end), Peer: q.ofPeer(g.end), Check: func(body []byte) error {
