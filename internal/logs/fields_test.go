@@ -41,6 +41,8 @@ func drawJSON(random *rand.Rand, wildness, serial int) string {
 		switch random.IntN(12) {
 		case 0, 1, 2:
 			spoiler = jsonSpoilers[random.IntN(len(jsonSpoilers))]
+		case 4: // long names, from a short line
+			members = append(members, fmt.Sprintf(`"%s":{%s"z":1}`, strings.Repeat("n", 900), strings.Repeat(`"a":1,`, 150)))
 		case 3:
 			for i := range random.IntN(300) {
 				members = append(members, fmt.Sprintf(`"k%d":1`, i))
@@ -54,7 +56,7 @@ func drawJSON(random *rand.Rand, wildness, serial int) string {
 func drawJSONRows(random *rand.Rand) string {
 	pick := func(from ...string) string { return from[random.IntN(len(from))] }
 	return pick(`{service_name=~".+"}`, `{service_name="s"}`, `{service_name=~".+", k8s_pod_name="p"}`) +
-		pick("", "", "", ` |= "ann"`, ` != "200"`, ` |~ "(?i)BOB|500"`, ` | status=""`) + " | json" +
+		pick("", "", "", ` |= "ann"`, ` |= "}{"`, ` != "200"`, ` |~ "(?i)BOB|500"`, ` | status=""`) + " | json" +
 		pick("", "", ` | status="500"`, ` | status >= 300`, ` | user="ann" or ms < 10`, ` | level="warn"`, ` |= "ms"`, ` | drop user`, ` | keep status, ms`, ` | k7="1"`) +
 		pick("", "", ` | ms > 10`, ` | user=~"a.*" and n > 20`, ` | user != "bob"`, ` | level=""`, ` | pod != "inner"`, ` | k8s_pod_name != "inner"`, ` | status_extracted != ""`)
 }

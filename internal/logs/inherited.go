@@ -57,6 +57,7 @@ func (sc *scan) allowForOldLevels(o *once) {
 	sel.Equals = slices.DeleteFunc(slices.Clone(sel.Equals), func(l labels.Label) bool { return l.Name == derive.LevelName })
 	if o.choices.noHints {
 		sel.Contains, sel.Equals, sel.Clues = nil, nil, nil
+		sel.TakesFields = false // a Parsed batch would be taken to meet them
 	} else if sel.HasHints() {
 		o.levels = map[uint64]uint64{}
 	}

@@ -46,8 +46,12 @@ func runTasks(ctx context.Context, sel *logql.Selection, queue []task) (err erro
 	if !sel.WholeSeconds { // whose tasks read little, in several round trips
 		width = min(width, maxTasks)
 	}
+	endsPerTask := ramp
+	if sel.HasHints() || len(sel.FieldTests) > 0 { // so it is unlikely to be done with its first rows
+		endsPerTask = 1
+	}
 	hasRoom := func() bool {
-		return running < width && (!sel.Limited || running <= ended/ramp || running <= tasksPerMiss*ruledOut)
+		return running < width && (!sel.Limited || running <= ended/endsPerTask || running <= tasksPerMiss*ruledOut)
 	}
 	outcomes := make(chan outcome, width)
 	for queue = prioritise(queue, sel); ; {

@@ -109,7 +109,8 @@ func (f *Fetched) readFields(ctx context.Context) error {
 
 // needsLines may turn true as doubts are found.
 func (f *Fetched) needsLines(r *fetchedRun) bool {
-	return !f.query.TakesFields || r.fields == nil || f.query.LinesBesideFields || len(r.doubts) > 0 || bytes.IndexByte(r.fields.unparsed[r.first:r.end], 1) >= 0
+	return !f.query.TakesFields || r.fields == nil || f.query.LinesBesideFields || len(f.query.Contains)+len(r.doubts) > 0 ||
+		bytes.IndexByte(r.fields.unparsed[r.first:r.end], 1) >= 0
 }
 
 func withoutLines(read []int) []int {

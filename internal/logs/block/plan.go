@@ -11,6 +11,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
+	"pail/internal/sched"
 	"pail/internal/sched/regex"
 	"pail/internal/signal"
 )
@@ -190,11 +191,12 @@ func (x Index) Plan(ctx context.Context, q *Query, borrow func(int64) error) (st
 	name := hitsName(q, read)
 	// A scan that may stop early fetches one row group first, then two, and so on.
 	var s *Stretch
+	mostRows := rowsInStretch(ctx, q, runs)
 	rowGroups, rows := 0, 0
 	for i, r := range runs {
 		if i == 0 || r.rowGroup != runs[i-1].rowGroup {
 			size := f.bytesOf(r.rowGroup, read)
-			if s == nil || s.Bytes+size > maxStretchBytes || rows >= maxStretchRows || q.Limited && rowGroups >= len(stretches) {
+			if s == nil || s.Bytes+size > maxStretchBytes || rows >= mostRows || q.Limited && rowGroups >= len(stretches) {
 				s, rowGroups = &Stretch{MinTime: r.minTime, Bytes: x.section.Bytes(), file: f, section: x.section, query: q, columns: read, hitsName: name}, 0
 				stretches = append(stretches, s)
 				rows = 0
@@ -208,6 +210,19 @@ func (x Index) Plan(ctx context.Context, q *Query, borrow func(int64) error) (st
 		s.MaxTime = max(s.MaxTime, r.maxTime)
 	}
 	return stretches, nil
+}
+
+// rowsInStretch gives every core some of a few runs whose lines are to be read, which takes longer than another request.
+func rowsInStretch(ctx context.Context, q *Query, runs []selected) int {
+	const fewest = maxRows / 2
+	if !q.Lines {
+		return maxStretchRows
+	}
+	rows := 0
+	for _, r := range runs {
+		rows += r.end - r.first
+	}
+	return min(max(rows/(2*sched.Cores(ctx)), fewest), maxStretchRows)
 }
 
 // decodedBytes returns about the most memory that it takes to decode some columns of a row group.

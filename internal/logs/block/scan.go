@@ -273,8 +273,7 @@ func holds(v *columns.Vector, row int, value string) bool {
 }
 
 // keepContaining drops rows whose lines lack needle. It searches all the lines as
-// one text, which is several times faster than one by one, and so may keep a row
-// in which a match only begins.
+// one text, which is several times faster than one by one.
 func keepContaining(rows []int32, lines *columns.Strings, needle []byte) []int32 {
 	text := lines.Data[:lines.Offsets[rows[len(rows)-1]+1]]
 	kept, find := rows[:0], finderOf(needle, text[lines.Offsets[rows[0]]:])
@@ -286,7 +285,10 @@ func keepContaining(rows []int32, lines *columns.Strings, needle []byte) []int32
 		}
 		rest = rest[sort.Search(len(rest), func(i int) bool { return int(lines.Offsets[rest[i]+1]) > start+match }):]
 		if len(rest) > 0 && int(lines.Offsets[rest[0]]) <= start+match {
-			kept, rest = append(kept, rest[0]), rest[1:]
+			if start+match+len(needle) <= int(lines.Offsets[rest[0]+1]) { // and not only its beginning
+				kept = append(kept, rest[0])
+			}
+			rest = rest[1:]
 		}
 	}
 	return kept

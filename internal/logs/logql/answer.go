@@ -78,7 +78,7 @@ func (s *scan) newWorker(ctx context.Context, names []string) (w worker, err err
 	}
 	rest, ok := pipeline.WithoutJSON(s.stages)
 	if ok && s.selection.TakesFields && !w.pipeline.ReadsAll && !slices.ContainsFunc(w.pipeline.Reads, pipeline.MayBeRenamed) {
-		w.afterParsing, err = compile(rest)
+		w.afterParsing, err = compile(pipeline.WithoutContains(rest, w.pipeline.Contains))
 	}
 	return w, err
 }

@@ -175,7 +175,7 @@ type Batch struct {
 	// Sorted says that they never fall, and that there are no Lines.
 	Sorted bool
 	// Parsed says that the json stage succeeds on every row, and that the fields which it finds, of the names in
-	// Selection.Metadata, are among the pairs. Any stored pair of the same name counts instead.
+	// Selection.Metadata, are among the pairs. Any stored pair of the same name counts instead. Every line also has all of Selection.Contains.
 	Parsed bool
 	// Lengths has that of each line of a Sorted batch, if Selection.Lines.
 	Lengths []uint32

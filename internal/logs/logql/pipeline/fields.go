@@ -36,6 +36,14 @@ func WithoutJSON(stages []syntax.Stage) (rest []syntax.Stage, ok bool) {
 	return rest, ok
 }
 
+// WithoutContains leaves out the line filters that ask for one of some texts and nothing else.
+func WithoutContains(stages []syntax.Stage, texts []string) []syntax.Stage {
+	return slices.DeleteFunc(slices.Clone(stages), func(s syntax.Stage) bool {
+		f, ok := s.(*syntax.LineFilter)
+		return ok && !f.Not && len(f.Terms) == 1 && f.Terms[0].Kind == syntax.Substring && slices.Contains(texts, f.Terms[0].Text)
+	})
+}
+
 // FieldReader finds the fields of lines, with the parser that queries use.
 type FieldReader struct{ row Row }
 
@@ -48,6 +56,7 @@ func (f *FieldReader) Fields(ctx context.Context, line []byte) (fields []Label, 
 	r := &f.row
 	r.Begin(ctx, labels.EmptyLabels(), nil)
 	r.Reset(0, line, nil)
+	r.err = nil
 	// A longer line could pass the limits on a row, which depend on the query. Leaving other lines out early spares them an error's text.
 	if len(line) >= 2*maxLabels || !opensWith(r.jsonLine(), "{") {
 		return nil, false, nil
@@ -55,8 +64,11 @@ func (f *FieldReader) Fields(ctx context.Context, line []byte) (fields []Label, 
 	r.narrow = readsAll
 	r.load()
 	parseJSON(r)
+	if r.err != nil { // which must not stop a merge, unless it is the context's
+		return nil, false, ctx.Err()
+	}
 	isError := func(l Label) bool { return l.Name == ErrorLabel || l.Name == DetailsLabel }
-	return r.labels, r.err == nil && !slices.ContainsFunc(r.labels, isError), r.err
+	return r.labels, !slices.ContainsFunc(r.labels, isError), nil
 }
 
 // FieldTest is a filter of one label that comes right after the json stage. A row is of no use unless that label passes.
