@@ -260,13 +260,28 @@ func TestOfWhatIsToBeHeldTheNewestStaysAndNothingIsLoadedTwice(t *testing.T) {
 	})
 }
 
-func TestABlockThatIsKeptWholeNeedsNoRequest(t *testing.T) {
+func TestTheLastBlocksThatWereWrittenNeedNoRequest(t *testing.T) {
 	_, client := setUp(0)
-	cache := NewCache(client, 1<<30)
+	cache := NewCache(client, residentPart*wholePart*40<<20)
 	sink := newSink(client).Prime(cache)
 	sink.KeepWhole()
-	m := write(t, sink, file(4<<20, 10))
-	assert.Zero(t, requestsOf(t, cache, m, 0, 4))
+	small, tooLarge := write(t, sink, file(4<<20, 10)), write(t, sink, file(41<<20, 10))
+	data := file(4*partSize+100, 10)
+	inParts := write(t, sink, data)
+	before := client.Requests().Get
+	got, err := cache.Open(inParts).Read(t.Context(), span(0, 4*partSize))
+	require.NoError(t, err)
+	assert.True(t, slices.Equal(data[:4*partSize], got[0]))
+	assert.Equal(t, before, client.Requests().Get)
+	assert.Zero(t, requestsOf(t, cache, small, 0, 4))
+	assert.NotZero(t, requestsOf(t, cache, tooLarge, 0, 4))
+
+	newer := small
+	newer.ID.N = 100
+	newer.MaxTime++
+	cache.keepWhole(newer, [][]byte{make([]byte, newer.Size)})
+	assert.Zero(t, requestsOf(t, cache, newer, 0, 4))
+	assert.Less(t, cache.residents.bytes, int64(40<<20))
 	cache.Resize(8 << 20)
-	assert.NotZero(t, requestsOf(t, cache, m, 0, 4))
+	assert.Zero(t, cache.residents.bytes)
 }

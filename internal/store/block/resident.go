@@ -1,6 +1,7 @@
 package block
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -15,6 +16,9 @@ import (
 // When that is full the newest blocks stay, so a search of far more than fits loads nothing twice.
 const (
 	residentPart = 4
+	// Whole blocks come all the time, whether or not anyone searches, so they get only a part of that part.
+	wholePart     = 8
+	maxWholeBytes = 64 << 20 // of one, which its writer must hold too
 	// Up to maxWishes spans wait to be loaded. One that finds no place is asked for again by the next search.
 	maxWishes     = 256
 	wishesAtOnce  = 2
@@ -33,6 +37,7 @@ type resident struct {
 	signal.Span
 	id      ID
 	maxTime int64
+	isWhole bool
 	// data is nil while it is being loaded. Its memory is counted all the same.
 	data     []byte
 	lastRead atomic.Uint32 // a tick of the Cache
@@ -53,7 +58,7 @@ func (r *reader) Hold(s signal.Span) {
 	if !c.keepsPages || r.within(s) != nil || c.disk.has(r.meta) {
 		return
 	}
-	if place := c.reserve(r.meta, s); place != nil {
+	if place := c.reserve(r.meta, s, false); place != nil {
 		select {
 		case c.residents.wishes <- wish{r.meta, place}:
 		default:
@@ -63,28 +68,45 @@ func (r *reader) Hold(s signal.Span) {
 }
 
 // keepWhole takes all the bytes of a block that has just been written.
-func (c *Cache) keepWhole(m Meta, data []byte) {
-	if place := c.reserve(m, signal.Span{Length: m.Size}); place != nil {
-		c.fill(place, data)
+func (c *Cache) keepWhole(m Meta, parts [][]byte) {
+	if place := c.reserve(m, signal.Span{Length: m.Size}, true); place != nil {
+		c.fill(place, bytes.Join(parts, nil))
 	}
 }
 
+// mostWhole returns the size of the largest block that may be kept whole.
+func (c *Cache) mostWhole() int64 {
+	c.residents.mu.RLock()
+	defer c.residents.mu.RUnlock()
+	return min(c.residents.most/wholePart, maxWholeBytes)
+}
+
 // reserve returns nil if the span has a place already, or if only a block as new could make room for it.
-func (c *Cache) reserve(m Meta, s signal.Span) *resident {
+func (c *Cache) reserve(m Meta, s signal.Span, isWhole bool) *resident {
 	all := &c.residents
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if slices.ContainsFunc(all.byBlock[m.ID], func(r *resident) bool { return r.covers(s) }) {
 		return nil
 	}
-	if !all.free(all.bytes+s.Length+residentBytes-all.most, func(r *resident) bool { return r.maxTime < m.MaxTime }) {
+	defer c.shareMemory()
+	isOlder := func(r *resident) bool { return r.maxTime < m.MaxTime }
+	if isWhole {
+		excess := s.Length + residentBytes - all.most/wholePart
+		for _, r := range all.matching(func(r *resident) bool { return r.isWhole }) {
+			excess += r.Length + residentBytes
+		}
+		if !all.free(excess, func(r *resident) bool { return r.isWhole && isOlder(r) }) {
+			return nil
+		}
+	}
+	if !all.free(all.bytes+s.Length+residentBytes-all.most, isOlder) {
 		return nil
 	}
-	place := &resident{Span: s, id: m.ID, maxTime: m.MaxTime}
+	place := &resident{Span: s, id: m.ID, maxTime: m.MaxTime, isWhole: isWhole}
 	place.lastRead.Store(c.tick.Load())
 	all.byBlock[m.ID] = append(all.byBlock[m.ID], place)
 	all.bytes += s.Length + residentBytes
-	c.shareMemory()
 	return place
 }
 

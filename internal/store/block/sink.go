@@ -71,8 +71,8 @@ func (s *Sink) Prime(c *Cache) *Sink {
 	return s
 }
 
-// KeepWhole makes s also give the cache that it primes all of each block that was stored by one request, as a flush's are.
-// That spares searches of recent rows the bucket. It is off because it takes memory until the block is merged: turn
+// KeepWhole makes s also give the cache that it primes all of each block that is no larger than a flush's.
+// That spares searches of recent rows the bucket. It is off because it takes up to a 32nd of the cache: turn
 // it on for a signal that has no other cache of its recent rows. journal/blocks-at-hand.md has the gain.
 func (s *Sink) KeepWhole() { s.whole = true }
 
@@ -135,6 +135,7 @@ type writer struct {
 	upload bucket.Upload // while one is open
 	sent   int           // parts
 	sums   table         // of those parts
+	kept   [][]byte      // those parts too, while the block may yet be kept whole
 }
 
 func (w *writer) lock() (unlock func()) {
@@ -148,6 +149,7 @@ func (w *writer) Write(p []byte) (int, error) {
 	// that begins. So nothing of a Write is sent until another has followed it.
 	for len(w.held) > w.wholePartsToHold()+1 && w.ctx.Err() == nil {
 		w.sums = w.sums.add(w.held[0])
+		w.keep(w.held[0])
 		w.send(w.held[0])
 		w.held = slices.Delete(w.held, 0, 1)
 	}
@@ -167,6 +169,19 @@ func (w *writer) Write(p []byte) (int, error) {
 		return 0, fmt.Errorf("write a block: %w", context.Cause(w.ctx))
 	}
 	return len(p), nil
+}
+
+// keep is given each part before it is sent.
+func (w *writer) keep(part []byte) {
+	if len(w.kept) == w.sent && w.sink.keepsWhole(int64(w.sent+1)*partSize) {
+		w.kept = append(w.kept, part)
+	} else {
+		w.kept = nil
+	}
+}
+
+func (s *Sink) keepsWhole(size int64) bool {
+	return s.whole && s.cache != nil && size <= s.cache.mostWhole()
 }
 
 // wholePartsToHold is fewer once an upload has begun. One is enough to prime a cache with the block's ending.
@@ -231,10 +246,19 @@ func (w *writer) finish(contents signal.Contents) error {
 	meta.Size = int64(w.sent)*partSize + int64(len(end))
 	meta.TrailerOffset = meta.Size - int64(trailer)
 	meta.TrailerChecksum = wire.Checksum(end[len(end)-trailer:])
+	parts := append(w.kept, end)
+	hasAll := len(w.kept) == w.sent
+	w.kept = nil
 	if err := w.store(end); err != nil {
 		return err
 	}
-	return w.sink.add(w.ctx, meta, end)
+	if err := w.sink.add(w.ctx, meta, end); err != nil {
+		return err
+	}
+	if hasAll && meta.endingOffset() > 0 && w.sink.keepsWhole(meta.Size) {
+		w.sink.cache.keepWhole(meta, parts)
+	}
+	return nil
 }
 
 // store sends the last bytes, and makes the object appear.
@@ -276,9 +300,6 @@ func (s *Sink) add(ctx context.Context, m Meta, end []byte) error {
 			return fmt.Errorf("open %s, which was just written: %w", m.ID.Key(), err)
 		}
 	}
-	if s.whole && s.cache != nil && int64(len(end)) == m.Size && m.endingOffset() > 0 {
-		s.cache.keepWhole(m, bytes.Clone(end)) // which has room to spare
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.finished = append(s.finished, m)
@@ -289,6 +310,7 @@ func (w *writer) discard() {
 	w.cancel(errEnded)
 	defer w.lock()()
 	_ = w.parts.Wait()
+	w.kept = nil
 	if w.held = nil; w.upload != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(w.ctx), abortTimeout)
 		defer cancel()
