@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -42,6 +43,8 @@ type haste uint8
 
 const (
 	atOnce haste = iota
+	// withOthers first lets other goroutines run, which may have been woken together and have messages too.
+	withOthers
 	// withNext is for a message that another will follow at once.
 	withNext
 )
@@ -73,6 +76,9 @@ func (l *link) send(m message, when haste, wait waiter) error {
 		l.writing = l.writing || writes
 		l.mu.Unlock()
 
+		if writes && when == withOthers {
+			runtime.Gosched()
+		}
 		if writes {
 			l.write()
 		}

@@ -175,15 +175,17 @@ func (c *servedConn) allow(number uint64) {
 	}
 }
 
-// end forgets a call, and ends its context.
-func (c *servedConn) end(number uint64) {
+// end forgets a call, and ends its context. It reports whether the connection has others.
+func (c *servedConn) end(number uint64) (others bool) {
 	c.callsMu.Lock()
 	call := c.calls[number]
 	delete(c.calls, number)
+	others = len(c.calls) > 0
 	c.callsMu.Unlock()
 	if call != nil {
 		call.cancel()
 	}
+	return others
 }
 
 func (c *servedCall) answerLarge(size []byte) {
@@ -198,14 +200,17 @@ func (c *servedCall) answerLarge(size []byte) {
 func (c *servedCall) answer(request []byte) {
 	round.GrowStack()
 	err := c.conn.handler(c, request, c.reply)
-	c.conn.end(c.number)
+	when := atOnce
+	if others := c.conn.end(c.number); others {
+		when = withOthers // one commit ends several hand-overs of an ingester
+	}
 	c.sending.Lock()
 	defer c.sending.Unlock()
 	last := message{kind: succeeded, call: c.number}
 	if err != nil {
 		last = message{failed + kind(refusal.Of(err)), c.number, []byte(err.Error())}
 	}
-	_ = c.conn.send(last, atOnce, c.conn.wait) // it fails only with the connection
+	_ = c.conn.send(last, when, c.conn.wait) // it fails only with the connection
 }
 
 // wait is a waiter for as long as the connection lasts.
