@@ -3,7 +3,8 @@
 //  1. While its record is being put, the flusher announces it to each of them.
 //  2. Each fetches its own keys: from the flusher if they share a zone, and else from
 //     that commit's reader, a query node of its own zone, which reads the segment from the bucket once for all.
-//  3. When the record has won its slot and all that are alive have the rows, the flusher settles it.
+//  3. When the record has won its slot and all that are alive have the rows, the flusher settles it,
+//     with its next announcement if it is busy.
 //     Only then does it join the snapshots of reads that carry no token for it, so they never wait.
 //
 // None of this is needed for a right answer. A node that misses a step learns
@@ -40,6 +41,8 @@ type Announcement struct {
 	Outline commit.Record
 	Flusher commit.Writer
 	Zone    string // of the flusher
+	// Settled are earlier commits, for which this stands for Peers.Settle.
+	Settled []commit.ID
 }
 
 // Request asks for a commit's rows of some keys.
