@@ -52,6 +52,7 @@ func newCaller(config *tls.Config) *caller {
 type conn struct {
 	link
 	to        commit.Writer
+	metered   *meteredConn
 	connected atomic.Bool
 	ready     chan struct{} // closed once it is connected
 
@@ -164,6 +165,9 @@ func (o *outgoingCall) run(ctx context.Context, request []byte, each func([]byte
 			return err
 		}
 	}
+	if !o.conn.far.Load() && o.conn.metered.billed() && !o.conn.far.Swap(true) {
+		o.conn.tell(far, 0, nil)
+	}
 	o.open = true
 	if len(request) >= largeRequest {
 		o.conn.tell(asksRoom, o.number, sizeOf(request))
@@ -241,8 +245,8 @@ func (c *caller) connect(n *conn) error {
 	}
 	config := c.config.Clone()
 	config.ServerName = nameOf(n.to.Node)
-	metered := newMeteredConn(raw, c.traffic, n.to.Node)
-	n.use(metered, metered.offer, tls.Client, config)
+	n.metered = newMeteredConn(raw, c.traffic, n.to.Node)
+	n.use(n.metered, n.metered.offer, tls.Client, config)
 	err = n.secure.HandshakeContext(ctx)
 	if err != nil && strings.HasSuffix(err.Error(), "no application protocol") { // the alert has no type of its own
 		return errRelease

@@ -1,18 +1,24 @@
 package peer
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
 	"math"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
 
 	"pail/internal/base/spare"
 )
 
 // A message crosses in pieces, between which those of other calls may come. Each piece follows
-// a header, which has the message's kind, the number of its call, and how many of its bytes are left.
+// a header, which has the message's kind, the number of its call, how many of its bytes are left,
+// and the length of the piece if that is an S2 block.
 const (
-	headerBytes  = 1 + 8 + 4
+	headerBytes  = 1 + 8 + 4 + 2
+	leastPacked  = 256
 	pieceBytes   = 56 << 10
 	mostMessage  = math.MaxInt32
 	sizeFieldLen = 8
@@ -28,6 +34,7 @@ const (
 	gaveUp                // the caller has gone
 	ping                  // asks for a pong, and belongs to no call
 	pong                  // answers that
+	far                   // the caller is in another zone
 	wrongNode             // another process has the address
 	succeeded             // the handler has returned
 	failed                // plus the refusal.Class of the error, whose text follows
@@ -39,14 +46,24 @@ var (
 )
 
 type header struct {
-	kind kind
-	call uint64
-	left int
+	kind   kind
+	call   uint64
+	left   int
+	packed int
 }
 
 func (h header) appendTo(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(append(b, byte(h.kind)), h.call)
-	return binary.BigEndian.AppendUint32(b, uint32(h.left))
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(b, uint32(h.left)), uint16(h.packed))
+}
+
+// pack returns a piece as an S2 block in a buffer, or nil if that is no shorter.
+func pack(piece []byte, buffer *[]byte) []byte {
+	*buffer = s2.Encode((*buffer)[:cap(*buffer)], piece)
+	if len(*buffer) >= len(piece) {
+		return nil
+	}
+	return *buffer
 }
 
 // sizeOf returns the body of the message that asks room for another.
@@ -82,7 +99,7 @@ func (a *assembler) next() (message, error) {
 		if left > mostMessage {
 			return message{}, errMalformed
 		}
-		h := header{kind(a.header[0]), binary.BigEndian.Uint64(a.header[1:]), int(left)}
+		h := header{kind(a.header[0]), binary.BigEndian.Uint64(a.header[1:]), int(left), int(binary.BigEndian.Uint16(a.header[13:]))}
 		body, whole, err := a.piece(h)
 		if whole || err != nil {
 			return message{h.kind, h.call, body}, err
@@ -103,7 +120,7 @@ func (a *assembler) piece(h header) (body []byte, whole bool, err error) {
 	size := min(h.left, pieceBytes)
 	part := a.wanted(h)
 	if part == nil {
-		_, err = io.CopyN(io.Discard, a.from, int64(size))
+		_, err = io.CopyN(io.Discard, a.from, int64(cmp.Or(h.packed, size)))
 		return nil, false, err
 	}
 	if body = part.bytes; body == nil {
@@ -113,9 +130,27 @@ func (a *assembler) piece(h header) (body []byte, whole bool, err error) {
 		return nil, false, errMalformed
 	}
 	body = body[:len(body)+size]
-	_, err = io.ReadFull(a.from, body[len(body)-size:])
+	err = a.unpack(h, body[len(body)-size:])
 	if part.bytes = body; size == h.left {
 		part.bytes = nil
 	}
 	return body, size == h.left, err
+}
+
+func (a *assembler) unpack(h header, piece []byte) error {
+	if h.packed == 0 {
+		_, err := io.ReadFull(a.from, piece)
+		return err
+	}
+	block := newBuffer()
+	defer buffers.Put(block)
+	*block = slices.Grow(*block, h.packed)[:h.packed]
+	if _, err := io.ReadFull(a.from, *block); err != nil {
+		return err
+	}
+	if size, err := s2.DecodedLen(*block); err != nil || size != len(piece) {
+		return errMalformed
+	}
+	_, err := s2.Decode(piece, *block)
+	return err
 }

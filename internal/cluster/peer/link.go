@@ -11,8 +11,8 @@ import (
 	"pail/internal/base/round"
 )
 
-// smallPiece is the size up to which a piece joins a queue that is full, so that a ping does not compete with large replies.
-const smallPiece = 4 << 10
+// smallMessage is the size up to which one joins a queue that is full, so that a ping does not compete with large replies.
+const smallMessage = 4 << 10
 
 // link is one end of a connection. Whoever sends a message also writes it, as far as the kernel
 // takes it at once, so no other goroutine is woken. One is started for whatever has to wait.
@@ -23,6 +23,8 @@ type link struct {
 	below  *recordConn
 	secure *tls.Conn
 	offer  func([]byte) int // see socket.Offer
+	// far means that the other end is in another zone. Bytes are then billed, so they are compressed.
+	far atomic.Bool
 
 	mu      sync.Mutex
 	queue   *[]byte // the pieces that are not encrypted yet, or nil
@@ -52,43 +54,55 @@ const (
 // A waiter returns nil once a channel is closed, or why it has given up.
 type waiter func(<-chan struct{}) error
 
-// send returns when all of a message has been copied. One of up to smallPiece never waits, and needs no waiter.
+// send returns when all of a message has been copied. One of up to smallMessage never waits, and needs no waiter.
 func (l *link) send(m message, when haste, wait waiter) error {
 	if len(m.body) > mostMessage {
 		return errTooLarge
 	}
 	for rest := m.body; ; {
 		piece := rest[:min(len(rest), pieceBytes)]
-		l.mu.Lock()
-		for len(piece) > smallPiece && l.full() {
-			taken := l.taken.Next()
-			l.mu.Unlock()
-			if err := wait(taken); err != nil {
-				return err
-			}
-			l.mu.Lock()
-		}
-		if l.queue == nil {
-			l.queue = newBuffer()
-		}
-		*l.queue = append(header{m.kind, m.call, len(rest)}.appendTo(*l.queue), piece...)
-		writes := !l.writing && (when != withNext || l.full())
-		l.writing = l.writing || writes
-		l.mu.Unlock()
-
-		if writes && when == withOthers {
-			runtime.Gosched()
-		}
-		if writes {
-			l.write()
-		}
-		if rest = rest[len(piece):]; len(rest) == 0 {
-			return nil
+		err := l.sendPiece(header{kind: m.kind, call: m.call, left: len(rest)}, piece, when, wait)
+		if rest = rest[len(piece):]; len(rest) == 0 || err != nil {
+			return err
 		}
 	}
 }
 
-// tell sends a message of up to smallPiece.
+func (l *link) sendPiece(h header, piece []byte, when haste, wait waiter) error {
+	if len(piece) >= leastPacked && l.far.Load() {
+		buffer := newBuffer()
+		defer buffers.Put(buffer)
+		if block := pack(piece, buffer); block != nil {
+			piece, h.packed = block, len(block)
+		}
+	}
+	l.mu.Lock()
+	for h.left > smallMessage && l.full() {
+		taken := l.taken.Next()
+		l.mu.Unlock()
+		if err := wait(taken); err != nil {
+			return err
+		}
+		l.mu.Lock()
+	}
+	if l.queue == nil {
+		l.queue = newBuffer()
+	}
+	*l.queue = append(h.appendTo(*l.queue), piece...)
+	writes := !l.writing && (when != withNext || l.full())
+	l.writing = l.writing || writes
+	l.mu.Unlock()
+
+	if writes && when == withOthers {
+		runtime.Gosched()
+	}
+	if writes {
+		l.write()
+	}
+	return nil
+}
+
+// tell sends a message of up to smallMessage.
 func (l *link) tell(kind kind, call uint64, body []byte) {
 	_ = l.send(message{kind, call, body}, atOnce, nil) // it is neither too large nor has to wait
 }

@@ -34,9 +34,10 @@ type script struct {
 func drawScript(seed uint64) (s script) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	text := func() []byte {
-		near := []int{0, 100, smallPiece, pieceBytes, 2 * pieceBytes, largeRequest, r.IntN(300 << 10), window}
+		near := []int{0, 100, smallMessage, pieceBytes, 2 * pieceBytes, largeRequest, r.IntN(300 << 10), window}
 		b := make([]byte, max(near[r.IntN(1+r.IntN(len(near)))]+r.IntN(3)-1, 0))
 		_, _ = rand.NewChaCha8([32]byte{byte(r.Uint32()), byte(seed), byte(seed >> 8)}).Read(b)
+		clear(b[r.IntN(len(b)+1):]) // so that only some pieces are worth compressing
 		return b
 	}
 	s.request = append(binary.BigEndian.AppendUint64(nil, seed), text()...)
@@ -58,9 +59,12 @@ func TestCallsThatShareAConnectionGetExactlyTheirOwnReplies(t *testing.T) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer func() { _ = l.Close() }()
-	var handlers atomic.Int64
-	transport, err := NewTCP(l).Join(t.Context(), 1, []byte("secret"), func(ctx context.Context, request []byte, reply func([]byte) error) error {
+	var handlers, served atomic.Int64
+	network := NewTCP(l)
+	network.Meter(NewTraffic(nil, "a", func(commit.NodeID) (string, bool) { return "b", served.Load() > 800 }))
+	transport, err := network.Join(t.Context(), 1, []byte("secret"), func(ctx context.Context, request []byte, reply func([]byte) error) error {
 		handlers.Add(1)
+		served.Add(1)
 		defer handlers.Add(-1)
 		s := drawScript(binary.BigEndian.Uint64(request))
 		assert.True(t, bytes.Equal(s.request, request))

@@ -148,6 +148,8 @@ func (c *servedConn) read() {
 			c.allow(m.call)
 		case m.kind == gaveUp:
 			c.end(m.call)
+		case m.kind == far:
+			c.far.Store(true)
 		case m.kind == ping:
 			c.tell(pong, 0, nil)
 		}

@@ -110,6 +110,12 @@ func (c *meteredConn) findAccount() *account {
 	return c.account.Load()
 }
 
+// billed reports whether the peer is known to be in another zone.
+func (c *meteredConn) billed() bool {
+	a := c.findAccount()
+	return a != nil && a.crossZone != nil
+}
+
 func (c *meteredConn) settle() {
 	a := c.findAccount()
 	if a == nil {

@@ -2,7 +2,9 @@ package peer
 
 import (
 	"io"
+	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -67,8 +69,10 @@ func TestTrafficCountsEveryByteOnceByThePeersZone(t *testing.T) {
 	zones.Store(near.Node, "a")
 	throughNear, toNear, fromNear := tapped(t, near)
 	throughFar, toFar, fromFar := tapped(t, far)
+	noise := make([]byte, 100_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	ask := func(to commit.Writer) {
-		_, err := caller.ask(t, to, strings.Repeat("x", 100_000))
+		_, err := caller.ask(t, to, string(noise))
 		require.NoError(t, err)
 	}
 
@@ -93,4 +97,18 @@ func TestTrafficCountsEveryByteOnceByThePeersZone(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return valueOf(traffic.bytes.WithLabelValues(unknownZone, "sent")) > 0
 	}, 5*time.Second, 10*time.Millisecond)
+}
+
+func TestOnlyWhatCrossesZonesIsCompressedAndThatBothWays(t *testing.T) {
+	text := strings.Repeat("a label and its value ", 10_000)
+	for zone, share := range map[string]float64{"a": 1, "b": 0} {
+		caller := start(t, 1, "secret")
+		caller.network.Meter(NewTraffic(nil, "a", func(commit.NodeID) (string, bool) { return zone, true }))
+		through, to, from := tapped(t, start(t, 2, "secret"))
+		replies, err := caller.ask(t, through, text)
+		require.NoError(t, err)
+		require.True(t, slices.Equal([]string{text, text}, replies))
+		assert.InDelta(t, share, to.size()/float64(len(text)), 0.05)
+		assert.InDelta(t, share, from.size()/float64(2*len(text)), 0.05)
+	}
 }
