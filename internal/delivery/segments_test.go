@@ -17,9 +17,11 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/health"
 	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 )
@@ -203,5 +205,32 @@ func TestAReaderStopsReadingAnOldCommitWhenItsLastAskerLeaves(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, rows, got, "it is shared again, and goes on while anyone waits")
 		require.EqualValues(t, 3, client.Requests().Get)
+	})
+}
+
+func TestRowsThatAreEvictedWhileTheyAreServedStayWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		client := bucket.NewClient(bucket.NewMemory(), bucket.ClientOptions{})
+		defer client.Close()
+		rows := segment.Slice{{{Keys: keys.One(1), Data: []byte("rows")}}}
+		object, sections := segment.Build(rows)
+		_, err := client.Put(ctx, segment.ID{Lane: 1}.Key(), object, bucket.Condition{})
+		require.NoError(t, err)
+		reader := New(ctx, Config{Self: catalog.Member{Query: true}, Client: client, Health: health.NewDetector(1, nil, nil)})
+		go reader.Run(ctx)
+		req := Request{Outline: commit.Record{ID: commit.ID{Lane: 1}, Entries: [][]byte{segment.Index{Sections: sections}.Encode()}}, Want: segment.Everything}
+		for _, takes := range []time.Duration{3 * keepNew, 0} {
+			var lent segment.Slice
+			require.NoError(t, reader.Serve(ctx, req, func(got segment.Slice) error {
+				time.Sleep(takes)
+				require.Equal(t, rows, got)
+				lent = got
+				return nil
+			}))
+			time.Sleep(3 * keepNew)
+			synctest.Wait()
+			require.Equal(t, takes > 0, string(lent[0][0].Data) == "rows", "only a buffer that nothing was reading is put back")
+		}
 	})
 }

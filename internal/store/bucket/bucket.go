@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"pail/internal/base/spare"
 )
 
 // The replies that mean something. Any other error from a write leaves its
@@ -50,6 +52,8 @@ type GetOptions struct {
 	IfNoneMatch    string // ErrNotModified if this is still the ETag
 	Load           Load
 	Copies         int // how many attempts a Client starts at once, unless the store is slow; at least one
+	// Loan, which may be nil, may be given the reply's bytes to own.
+	Loan *spare.Loan
 }
 
 // Condition guards a Put. The zero value always holds.

@@ -76,7 +76,7 @@ func (m *Memory) Get(ctx context.Context, key string, opt GetOptions) (Object, e
 	object := found.Object
 	from, to := opt.clip(int64(len(object.Data)))
 	object.Data = object.Data[from:to:to]
-	if loan := opt.loan(ctx); loan != nil { // as any other store does, so that tests meet a loan's end
+	if loan := opt.Loan; loan != nil { // as any other store does, so that tests meet a loan's end
 		object.Data = append(loan.Get(len(object.Data))[:0], object.Data...)
 		loan.Own(object.Data)
 	}

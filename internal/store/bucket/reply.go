@@ -102,7 +102,7 @@ func endsEarly(err error) bool {
 // objectIn reads and closes the reply to a Get.
 func objectIn(ctx context.Context, reply *http.Response, key, etag string, opt GetOptions) (Object, error) {
 	defer func() { _ = reply.Body.Close() }()
-	data, err := readBody(noting(ctx, reply.Body), reply.ContentLength, opt.loan(ctx))
+	data, err := readBody(noting(ctx, reply.Body), reply.ContentLength, opt.Loan)
 	if err != nil {
 		return Object{}, fmt.Errorf("read the body of %s: %w", key, err)
 	}
@@ -133,14 +133,6 @@ func readBody(body io.Reader, length int64, loan *spare.Loan) ([]byte, error) {
 	_, err := io.ReadFull(body, data)
 	loan.Own(data)
 	return data, err
-}
-
-// loan returns the one that will own the bytes of a reply, or nil. Only segments are lent, so nothing else that is read on the way is.
-func (o GetOptions) loan(ctx context.Context) *spare.Loan {
-	if o.Load != Segments {
-		return nil
-	}
-	return spare.LoanIn(ctx)
 }
 
 // tokenMark comes between the key and the continuation token in Page.Resume. No key has it.

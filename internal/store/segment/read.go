@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"pail/internal/base/round"
+	"pail/internal/base/spare"
 	"pail/internal/base/wire"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
@@ -83,6 +84,7 @@ func (r Run) read(ctx context.Context, c *bucket.Client, want Ranges) (p part, e
 		span.Length += labelRoom(span.Offset + span.Length)
 	}
 	span.Load = bucket.Segments
+	span.Loan = spare.LoanIn(ctx)
 	_, err = c.GetSound(ctx, r.key, span, func(data []byte) bool {
 		data, unreadable := r.unwrap(data)
 		p = r.decode(data, unreadable, want)
