@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 )
@@ -79,6 +80,15 @@ func (c *direct) Write(p []byte) (int, error) {
 		return written.errno != syscall.EAGAIN
 	})
 	return written.bytes, c.failure("write", err, written.errno)
+}
+
+var bodyBuffers = sync.Pool{New: func() any { return new([mostAtOnce]byte) }}
+
+// ReadFrom is how net/http sends a request's body. By itself that allocates a buffer for each, and writes only 32 KiB at a time.
+func (c *direct) ReadFrom(r io.Reader) (int64, error) {
+	buffer := bodyBuffers.Get().(*[mostAtOnce]byte)
+	defer bodyBuffers.Put(buffer)
+	return io.CopyBuffer(struct{ io.Writer }{c}, r, buffer[:])
 }
 
 // failure returns the error that net would, given that of the wait and that of the last system call.
