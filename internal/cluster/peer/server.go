@@ -25,6 +25,7 @@ type server struct {
 	handler Handler
 	memory  *sched.Scheduler
 	inbox   *inbox
+	workers workers
 
 	mu    sync.Mutex
 	conns map[*servedConn]bool
@@ -106,6 +107,7 @@ func (s *server) serve(life context.Context, raw net.Conn) {
 
 // look closes the connections that have been abandoned.
 func (s *server) look() {
+	s.workers.dismiss(false)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for c := range s.conns {
@@ -139,7 +141,7 @@ func (c *servedConn) read() {
 		case m.kind == data && begun.large != nil:
 			begun.large <- m.body
 		case m.kind == data:
-			go begun.answer(m.body)
+			c.workers.start(job{begun, m.body})
 		case m.kind == asksRoom:
 			large := c.begin(m.call)
 			large.large = make(chan []byte, 1)
@@ -200,7 +202,6 @@ func (c *servedCall) answerLarge(size []byte) {
 }
 
 func (c *servedCall) answer(request []byte) {
-	round.GrowStack()
 	err := c.conn.handler(c, request, c.reply)
 	when := atOnce
 	if others := c.conn.end(c.number); others {

@@ -59,6 +59,7 @@ func (t *TCP) Join(life context.Context, self commit.NodeID, secret []byte, h Ha
 			s.look()
 		}
 		_ = t.peers.Close() // which cannot fail
+		s.workers.dismiss(true)
 		c.closeIdle(0)
 	}()
 	return c, nil
