@@ -21,7 +21,7 @@ const (
 	// If every node then read all that it lacked, the readers would stay late for good.
 	bypassesAtOnce = 128
 	// A node may fetch one byte from other zones for each shortcutShare that come through the bucket, and save up shortcutBurst.
-	shortcutShare = 50
+	shortcutShare = 25
 	shortcutBurst = 8 << 20
 )
 
