@@ -85,6 +85,8 @@ type usage struct {
 	epoch           uint64  // with which the load ends
 	load            int64
 	quantiles       []uint64
+	// weights are those of the commits that were last measured, which the next measure mostly has too.
+	weights map[commit.ID]float64
 }
 
 func (r *replica) report(known commit.Frontier) Report {
@@ -141,6 +143,8 @@ func (r *replica) measureLoad() {
 	}
 	whole := from >= v.low && len(r.commits.missing(v.cp.Frontier(epoch-1), 1)) == 0
 	var commits [][]signal.Chunk
+	var ids []commit.ID
+	known := r.usage.weights
 	var all, had int64
 	for id := range v.cp.Frontier(epoch).Since(v.cp.Frontier(max(from, v.low))) {
 		all++
@@ -150,11 +154,20 @@ func (r *replica) measureLoad() {
 		}
 		if len(chunks) > 0 {
 			commits = append(commits, chunks)
+			ids = append(ids, id)
 		}
 	}
 	r.mu.Unlock()
 
-	load, quantiles := distribution(commits, r.keys, r.sizeOf)
+	weights := make([]float64, len(ids))
+	byID := make(map[commit.ID]float64, len(ids))
+	for i, id := range ids {
+		if weights[i] = known[id]; weights[i] == 0 {
+			weights[i] = weigh(commits[i], r.keys, r.sizeOf)
+		}
+		byID[id] = weights[i]
+	}
+	load, quantiles := distribution(commits, weights, r.keys, r.sizeOf)
 	if load > fewBytes {
 		load = load * loadEpochs / int64(epoch-from) // a new store has fewer
 	}
@@ -163,6 +176,7 @@ func (r *replica) measureLoad() {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.usage.weights = byID
 	if had == all {
 		r.usage.epoch = epoch
 	}
@@ -179,8 +193,17 @@ func (r *replica) sizeOf(c signal.Chunk) int {
 	return len(c.Data)
 }
 
-// distribution takes each chunk's bytes to be spread evenly over its keys.
-func distribution(commits [][]signal.Chunk, r keys.Range, size func(signal.Chunk) int) (bytes int64, cuts []uint64) {
+// weigh returns the bytes that some chunks have of some keys. It takes each chunk's to be spread evenly over its own.
+func weigh(chunks []signal.Chunk, r keys.Range, size func(signal.Chunk) int) (bytes float64) {
+	for _, c := range chunks {
+		own := c.Keys.Clip(r)
+		bytes += float64(size(c)) * (float64(own.Hi-own.Lo) + 1) / (float64(c.Keys.Hi-c.Keys.Lo) + 1)
+	}
+	return bytes
+}
+
+// distribution is given what each commit weighs, and looks only at a sample of the chunks.
+func distribution(commits [][]signal.Chunk, sizes []float64, r keys.Range, size func(signal.Chunk) int) (bytes int64, cuts []uint64) {
 	type point struct {
 		key    uint64
 		weight float64
@@ -190,20 +213,17 @@ func distribution(commits [][]signal.Chunk, r keys.Range, size func(signal.Chunk
 	for _, chunks := range commits {
 		count += len(chunks)
 	}
-	var points []point
-	sizes := make([]float64, len(commits))
-	i := 0
+	stride := count/sampledChunks + 1
+	points := make([]point, 0, count/stride+1)
+	i, before := 0, 0
 	for n, chunks := range commits {
-		for _, c := range chunks {
-			own := c.Keys.Clip(r)
-			weight := float64(size(c)) * (float64(own.Hi-own.Lo) + 1) / (float64(c.Keys.Hi-c.Keys.Lo) + 1)
-			sizes[n] += weight
-			if i%(count/sampledChunks+1) == 0 {
-				key := own.Lo + (uint64(i)*0x9E3779B97F4A7C15)%max(own.Hi-own.Lo, 1)
-				points = append(points, point{key, weight, n})
-			}
-			i++
+		for ; i < before+len(chunks); i += stride {
+			sampled := chunks[i-before:][:1]
+			own := sampled[0].Keys.Clip(r)
+			key := own.Lo + (uint64(i)*0x9E3779B97F4A7C15)%max(own.Hi-own.Lo, 1)
+			points = append(points, point{key, weigh(sampled, r, size), n})
 		}
+		before += len(chunks)
 	}
 	most := mostCounted(sizes)
 	var total, sampled float64

@@ -15,7 +15,12 @@ func TestAFewLargeWritesAreNoLoadButAStreamOfThemIs(t *testing.T) {
 		return slices.Repeat([][]signal.Chunk{{{Keys: keys.One(key), Data: make([]byte, bytes)}}}, n)
 	}
 	measure := func(commits ...[][]signal.Chunk) (int64, []uint64) {
-		return distribution(slices.Concat(commits...), keys.All, func(c signal.Chunk) int { return len(c.Data) })
+		size := func(c signal.Chunk) int { return len(c.Data) }
+		var weights []float64
+		for _, chunks := range slices.Concat(commits...) {
+			weights = append(weights, weigh(chunks, keys.All, size))
+		}
+		return distribution(slices.Concat(commits...), weights, keys.All, size)
 	}
 	const small, large = 2 * fewBytes, 4 << 20
 
