@@ -95,6 +95,15 @@ func (r *recorder) Write(p []byte) (int, error) {
 
 func (r *recorder) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
+// WriteDuringRead writes a part of the reply from inside a read that Streams, which keeps no core meanwhile.
+func WriteDuringRead(ctx context.Context, w http.ResponseWriter, part []byte) error {
+	reply := w.(*recorder)
+	reply.begun = true
+	sched.Pause(ctx)
+	_, err := reply.ResponseWriter.Write(part)
+	return err
+}
+
 // CutOff ends a reply that has begun and cannot be finished, in a way that no client takes for its end.
 // The handler must then return.
 func CutOff(w http.ResponseWriter) { w.(*recorder).cutOff = true }

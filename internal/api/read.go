@@ -82,9 +82,12 @@ func BodyError(err error) error {
 
 // Read is Backend.Read, and also puts the warnings in the reply's headers. The
 // query's memory stays charged until the handler has sent the reply.
-// run may be called more than once, so it must not write the reply.
+// run may be called more than once, so it must not write the reply unless q Streams.
 func (s *Server) Read(ctx context.Context, w http.ResponseWriter, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
 	if reply, ok := w.(*recorder); ok {
+		if q.Streams {
+			reply.unsent.Free() // nothing will be sent of an earlier read
+		}
 		ctx = reply.unsent.Context(ctx)
 	}
 	warnings, err := s.Backend.Read(ctx, q, run)

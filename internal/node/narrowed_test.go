@@ -201,6 +201,9 @@ func (w walk) questions() (all []question) {
 	query := prompb.Query{EndTimestampMs: w.end().UnixMilli(), Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "requests_total"}}}
 	body, err := (&prompb.ReadRequest{Queries: []*prompb.Query{&query}}).Marshal()
 	require.NoError(w, err)
+	all = append(all, question{http.MethodPost, prom + "read", api.Protobuf, s2.EncodeSnappy(nil, body)})
+	body, err = (&prompb.ReadRequest{Queries: []*prompb.Query{&query}, AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{prompb.ReadRequest_STREAMED_XOR_CHUNKS}}).Marshal()
+	require.NoError(w, err)
 	return append(all, question{http.MethodPost, prom + "read", api.Protobuf, s2.EncodeSnappy(nil, body)})
 }
 

@@ -38,6 +38,8 @@ type Query struct {
 	RulesOf string
 	// Payer, unless it is empty, is admitted and charged in place of Tenant.
 	Payer string
+	// Streams means that the query sends its answer between its scans, and so cannot start again. The shards are asked to hold its snapshot.
+	Streams bool
 	// Uncached is View's.
 	Uncached bool
 	// Asked is nil unless the query is a client's.

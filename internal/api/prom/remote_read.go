@@ -29,44 +29,56 @@ const (
 )
 
 func (c *call) remoteRead() {
-	body, err := c.samples()
-	if err != nil {
+	if err := c.answerRemoteRead(); err != nil {
 		api.Fail(c.w, err)
-		return
 	}
-	c.w.Header().Set("Content-Type", api.Protobuf)
-	c.w.Header().Set("Content-Encoding", "snappy")
-	_, _ = c.w.Write(body) // it fails only if the client has gone
 }
 
-func (c *call) samples() ([]byte, error) {
+func (c *call) answerRemoteRead() error {
 	request, err := c.readRequest()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	c.r.Form = c.r.URL.Query() // the body is no form
 	if err := c.open(); err != nil {
-		return nil, err
+		return err
 	}
 	var all query.Match
 	var matches []query.Match
 	for _, q := range request.Queries {
 		matchers, err := c.matchersOf(q)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		all.Selectors = append(all.Selectors, matchers)
 		matches = append(matches, query.Match{Selectors: [][]*labels.Matcher{matchers}, MinTime: q.StartTimestampMs, MaxTime: q.EndTimestampMs, Function: q.Hints.GetFunc(), NoteDeltas: c.noteDeltas})
 	}
 	c.invalid = all.Check()
+	if streams(request, all) {
+		return c.stream(all, matches)
+	}
 	results, err := read(c, all, func(client query.Client, ctx context.Context) ([]*prompb.QueryResult, error) {
 		return resultsOf(ctx, client, matches)
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	body, err := (&prompb.ReadResponse{Results: results}).Marshal()
-	return s2.EncodeSnappy(nil, body), err
+	if err != nil {
+		return err
+	}
+	c.w.Header().Set("Content-Type", api.Protobuf)
+	c.w.Header().Set("Content-Encoding", "snappy")
+	_, _ = c.w.Write(s2.EncodeSnappy(nil, body)) // it fails only if the client has gone
+	return nil
+}
+
+// streams reports whether a request is answered with chunks, which it is if it names them before samples.
+// An import gets samples if it can, since chunks do not keep each histogram's hint of a reset.
+func streams(request *prompb.ReadRequest, all query.Match) bool {
+	chunks := slices.Index(request.AcceptedResponseTypes, prompb.ReadRequest_STREAMED_XOR_CHUNKS)
+	samples := slices.Index(request.AcceptedResponseTypes, prompb.ReadRequest_SAMPLES)
+	return chunks >= 0 && (samples < 0 || chunks < samples && !slices.ContainsFunc(all.Selectors, query.AsksAsSent))
 }
 
 // noteDeltas names one such metric in a header, since the protocol cannot say that samples are deltas.
@@ -90,8 +102,11 @@ func (c *call) readRequest() (*prompb.ReadRequest, error) {
 	if body, err := s2.Decode(nil, packed); err != nil || request.Unmarshal(body) != nil {
 		return nil, refusal.Invalid.Errorf("the body is not a remote read request in protobuf and snappy")
 	}
-	if accepted := request.AcceptedResponseTypes; len(accepted) > 0 && !slices.Contains(accepted, prompb.ReadRequest_SAMPLES) {
-		return nil, refusal.Invalid.Errorf("a remote read must accept the response type SAMPLES")
+	isKnown := func(t prompb.ReadRequest_ResponseType) bool {
+		return t == prompb.ReadRequest_SAMPLES || t == prompb.ReadRequest_STREAMED_XOR_CHUNKS
+	}
+	if accepted := request.AcceptedResponseTypes; len(accepted) > 0 && !slices.ContainsFunc(accepted, isKnown) {
+		return nil, refusal.Invalid.Errorf("a remote read must accept the response type SAMPLES or STREAMED_XOR_CHUNKS")
 	}
 	return &request, nil
 }
@@ -139,25 +154,32 @@ func resultOf(ctx context.Context, client query.Client, m query.Match) (*prompb.
 	return &result, err
 }
 
-// timeSeriesOf gives a staleness marker the kind of the sample before it, or else of the first. Prometheus skips a sample where the kind changes.
 func timeSeriesOf(s promql.Series) *prompb.TimeSeries {
 	out := &prompb.TimeSeries{Labels: prompb.FromLabels(s.Metric, nil), Samples: make([]prompb.Sample, 0, len(s.Floats))}
+	addFloat := func(t int64, v float64) { out.Samples = append(out.Samples, prompb.Sample{Timestamp: t, Value: v}) }
+	eachSample(s, addFloat, func(t int64, h *histogram.FloatHistogram) {
+		out.Histograms = append(out.Histograms, prompb.FromFloatHistogram(t, h))
+	})
+	return out
+}
+
+// eachSample goes in order of time. It gives a staleness marker the kind of the sample before it, or else of the first. Prometheus skips a sample where the kind changes.
+func eachSample(s promql.Series, addFloat func(int64, float64), addHistogram func(int64, *histogram.FloatHistogram)) {
 	first := slices.IndexFunc(s.Floats, func(p promql.FPoint) bool { return !value.IsStaleNaN(p.F) })
 	amongHistograms := len(s.Histograms) > 0 && (first < 0 || s.Histograms[0].T < s.Floats[first].T)
 	histogramsUntil := func(t int64) {
 		for ; len(s.Histograms) > 0 && s.Histograms[0].T <= t; s.Histograms = s.Histograms[1:] {
-			out.Histograms = append(out.Histograms, prompb.FromFloatHistogram(s.Histograms[0].T, s.Histograms[0].H))
+			addHistogram(s.Histograms[0].T, s.Histograms[0].H)
 			amongHistograms = true
 		}
 	}
 	for _, p := range s.Floats {
 		histogramsUntil(p.T)
 		if amongHistograms = amongHistograms && value.IsStaleNaN(p.F); amongHistograms {
-			out.Histograms = append(out.Histograms, prompb.FromFloatHistogram(p.T, &histogram.FloatHistogram{Sum: p.F}))
+			addHistogram(p.T, &histogram.FloatHistogram{Sum: p.F})
 		} else {
-			out.Samples = append(out.Samples, prompb.Sample{Timestamp: p.T, Value: p.F})
+			addFloat(p.T, p.F)
 		}
 	}
 	histogramsUntil(math.MaxInt64)
-	return out
 }

@@ -105,21 +105,38 @@ func (c Client) selectAny(ctx context.Context, selectors []series.Selector) ([]*
 	if err != nil {
 		return nil, err
 	}
-	all := slices.Concat(found...)
+	return inOrder(slices.Concat(found...)), nil
+}
+
+func inOrder(all []*selected) []*selected {
 	slices.SortFunc(all, func(a, b *selected) int { return labels.Compare(a.labels, b.labels) })
-	return slices.CompactFunc(all, func(a, b *selected) bool { return labels.Equal(a.labels, b.labels) }), nil
+	return slices.CompactFunc(all, func(a, b *selected) bool { return labels.Equal(a.labels, b.labels) })
+}
+
+// AsksAsSent reports whether a selector has series.AsSent.
+func AsksAsSent(matchers []*labels.Matcher) bool {
+	return slices.ContainsFunc(matchers, func(one *labels.Matcher) bool { return one.Name == series.AsSent.Name })
+}
+
+func (m Match) sampleSelectors() []series.Selector {
+	selectors := m.selectors(series.Samples, 0)
+	for i, s := range selectors {
+		if AsksAsSent(s.Matchers) {
+			selectors[i].Shown |= sources.AsSent
+		}
+	}
+	return selectors
 }
 
 // Samples returns the samples and staleness markers of the series that any selector of m chooses.
 // For a function that reads counters, deltas are added up to totals.
-func (c Client) Samples(ctx context.Context, m Match) (promql.Matrix, error) {
-	selectors := m.selectors(series.Samples, 0)
-	for i, s := range selectors {
-		if slices.ContainsFunc(s.Matchers, func(one *labels.Matcher) bool { return one.Name == series.AsSent.Name }) {
-			selectors[i].Shown |= sources.AsSent
-		}
+func (c Client) Samples(ctx context.Context, m Match) (_ promql.Matrix, err error) {
+	var all []*selected
+	if m.Page != nil {
+		all, err = c.selectPage(ctx, m.sampleSelectors()[0], *m.Page)
+	} else {
+		all, err = c.selectAny(ctx, m.sampleSelectors())
 	}
-	all, err := c.selectAny(ctx, selectors)
 	if err != nil {
 		return nil, err
 	}

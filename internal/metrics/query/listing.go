@@ -35,6 +35,8 @@ type Match struct {
 	Function string
 	// NoteDeltas, unless it is nil, is given the name of each series whose samples are returned as deltas.
 	NoteDeltas func(name string)
+	// Page, unless it is nil, is the part that Samples returns. There must then be one selector.
+	Page *Page
 
 	shown series.Shown // besides what the selectors name
 }

@@ -81,6 +81,9 @@ func (p Piece) Answer(ctx context.Context, request []byte) (reply []byte, err er
 	case storedRequest:
 		s := readSelector(r, mayCompile)
 		answer = func() ([]byte, error) { return p.encodeStored(ctx, s) }
+	case pageRequest:
+		asked := readPaging(r, mayCompile)
+		answer = func() ([]byte, error) { return p.replyPage(ctx, asked) }
 	case countRequest:
 		s := readSelector(r, mayCompile)
 		answer = func() ([]byte, error) { return p.replyCounts(ctx, s) }

@@ -21,6 +21,7 @@ const (
 	storedRequest               // a selector; the reply lists series as they are stored
 	countRequest                // a selector; the reply is a Cardinality
 	partRequest                 // a Query, the number of a direct.Part and its skipped steps; the reply is an outcome and an answeredPart
+	pageRequest                 // a paging; the reply is an outcome and a list of series or marks
 )
 
 // The outcomes.
@@ -28,6 +29,7 @@ const (
 	succeeded = iota
 	failed    // with the text of an ExecutionError
 	irregular
+	tooLong // of a page
 )
 
 // writeOutcome returns err unless it is an outcome.
@@ -51,6 +53,8 @@ func readOutcome(r *wire.Reader) error {
 		return executionError(r.Text())
 	case irregular:
 		return errIrregular
+	case tooLong:
+		return ErrLongPage
 	}
 	return malformed(r.Err())
 }
