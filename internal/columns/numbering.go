@@ -22,7 +22,7 @@ func (t *Numbering) Reserve(more int) {
 		return
 	}
 	old := *t
-	size := 2*(t.held+more) + 1
+	size := 2*(t.held+max(more, t.held/2)) + 1
 	*t = Numbering{keys: make([]uint64, size), numbers: make([]int32, size)}
 	for i, number := range old.numbers {
 		if number != 0 {

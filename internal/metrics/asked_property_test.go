@@ -173,9 +173,28 @@ func (l *learning) compareListings() {
 		require.NoError(l, err)
 		counts, err := c.Count(l.Context(), m)
 		require.NoError(l, err)
+		byPairs, err := c.Count(query.ByPairs(l.Context()), m)
+		require.NoError(l, err)
+		require.Equal(l, byPairs, counts, m)
+		require.Equal(l, cardinalityOf(sets), counts, m)
 		return []any{fmt.Sprint(sets), names, values, counts}
 	}
 	require.Equal(l, lists(l.plain), lists(l.drawnStore), m)
+}
+
+func cardinalityOf(sets []labels.Labels) query.Cardinality {
+	counts := query.Cardinality{}
+	add := func(l labels.Label) {
+		if counts[l] == nil {
+			counts[l] = new(uint64)
+		}
+		*counts[l]++
+	}
+	for _, set := range sets {
+		add(labels.Label{})
+		set.Range(add)
+	}
+	return counts
 }
 
 func TestWhatAReplicaWasAskedForChangesNoAnswerAndNoWarning(t *testing.T) {

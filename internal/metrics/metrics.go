@@ -119,7 +119,7 @@ func (*shard) Size(c signal.Chunk) int {
 
 func (s *shard) Scan(ctx context.Context, v signal.View, request []byte) ([]byte, error) {
 	whole := func(job string) bool { return v.Keys.Covers(s.hasher.Service(v.Tenant, job)) }
-	return query.Piece{Stored: admitted(s.stored(v), v.Only), Whole: whole, Keeper: s.keeperOf(ctx, &v), Charge: v.Charge, Borrow: upTo(memoryOf(ctx), v.Borrow)}.Answer(ctx, request)
+	return query.Piece{Stored: admitted(s.stored(v), v.Only), Whole: whole, Seed: s.hasher.Seed(v.Tenant), Keeper: s.keeperOf(ctx, &v), Charge: v.Charge, Borrow: upTo(memoryOf(ctx), v.Borrow)}.Answer(ctx, request)
 }
 
 // upTo borrows no more than so many bytes in all. A scan can always wait for those, so on

@@ -28,7 +28,8 @@ func (c *call) tsdbStatus() (any, error) {
 	limit := cmp.Or(c.limit("limit"), 10)
 	counts, err := read(c, m, func(client query.Client, ctx context.Context) (query.Cardinality, error) { return client.Count(ctx, m) })
 	var all uint64
-	names, values, bytes, pairs := map[string]uint64{}, map[string]uint64{}, map[string]uint64{}, map[string]uint64{}
+	names, values, bytes := map[string]uint64{}, map[string]uint64{}, map[string]uint64{}
+	pairs, pairCount := ranking{limit: limit}, 0
 	for l, count := range counts {
 		switch l.Name {
 		case "":
@@ -39,24 +40,48 @@ func (c *call) tsdbStatus() (any, error) {
 		}
 		values[l.Name]++
 		bytes[l.Name] += *count * uint64(len(l.Name)+len(l.Value))
-		pairs[l.Name+"="+l.Value] = *count
+		if pairCount++; pairs.mayTake(*count) {
+			pairs.add(statistic{l.Name + "=" + l.Value, *count})
+		}
 	}
 	return map[string]any{
-		"headStats":                   map[string]any{"numSeries": all, "numLabelPairs": len(pairs), "chunkCount": 0, "minTime": m.MinTime, "maxTime": m.MaxTime},
+		"headStats":                   map[string]any{"numSeries": all, "numLabelPairs": pairCount, "chunkCount": 0, "minTime": m.MinTime, "maxTime": m.MaxTime},
 		"seriesCountByMetricName":     largest(names, limit),
 		"labelValueCountByLabelName":  largest(values, limit),
 		"memoryInBytesByLabelName":    largest(bytes, limit),
-		"seriesCountByLabelValuePair": largest(pairs, limit),
+		"seriesCountByLabelValuePair": pairs.largest(),
 	}, err
 }
 
 func largest(counts map[string]uint64, limit int) []statistic {
-	all := make([]statistic, 0, len(counts))
+	r := ranking{limit: limit}
 	for name, count := range counts {
-		all = append(all, statistic{name, count})
+		if r.mayTake(count) {
+			r.add(statistic{name, count})
+		}
 	}
-	slices.SortFunc(all, func(a, b statistic) int {
+	return r.largest()
+}
+
+// ranking keeps the largest of many statistics. Of equal ones it keeps the first by name.
+type ranking struct {
+	limit int
+	kept  []statistic
+	least uint64 // that can still be among them
+}
+
+func (r *ranking) mayTake(value uint64) bool { return value >= r.least && r.limit > 0 }
+
+func (r *ranking) add(s statistic) {
+	if r.kept = append(r.kept, s); len(r.kept)/2 > r.limit {
+		r.kept = r.largest()
+		r.least = r.kept[r.limit-1].Value
+	}
+}
+
+func (r *ranking) largest() []statistic {
+	slices.SortFunc(r.kept, func(a, b statistic) int {
 		return cmp.Or(cmp.Compare(b.Value, a.Value), strings.Compare(a.Name, b.Name))
 	})
-	return all[:min(limit, len(all))]
+	return append([]statistic{}, r.kept[:min(r.limit, len(r.kept))]...)
 }

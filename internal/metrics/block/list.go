@@ -1,33 +1,48 @@
 package block
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"sync"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/round"
+	"pail/internal/columns"
 	"pail/internal/metrics/series"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
 // listing is a scan for labels alone.
 type listing struct {
 	*scan
-	mu     sync.Mutex // for visit, the filter's Sought and one
-	visit  series.Visit
-	one    series.Series
-	latest int64
+	mu       sync.Mutex // for visit, the filter's Sought and Tally, one and numbered
+	visit    series.Visit
+	one      series.Series
+	latest   int64
+	numbered series.NumberedTally
+	// checks read the times of rows, so that no row group waits for those of another.
+	checks *round.Group
+	// times is their scan. Directories wait for checks while they hold the memory of their own.
+	times *scan
 }
 
 // List visits the labels of the series that match a filter and have a point in its span, one at a time and perhaps more than once.
 // It may also visit those with a point up to some later time. For a filter that seeks, it may visit a label without the rest of its series.
 func List(ctx context.Context, h *keys.Hasher, memory int64, v signal.View, f *series.Filter, latest int64, visit series.Visit) error {
-	l := &listing{scan: newScan(h, memory, v, f), visit: visit, latest: latest}
+	l := &listing{scan: newScan(h, memory, v, f), visit: visit, latest: latest, times: newScan(h, memory, v, f)}
 	groups, err := l.directories(ctx, l.fromHead)
 	if err != nil {
 		return err
 	}
-	return l.fetch(ctx, groups, func(ctx context.Context, i int, c *content) error { return l.listGroup(ctx, &groups[i], c.directory) })
+	var checking context.Context
+	l.checks, checking = round.NewGroup(ctx)
+	l.checks.SetLimit(int(max(1, min(l.memory/openingBytes, 4*parallelReads))))
+	err = l.fetch(checking, groups, func(ctx context.Context, i int, c *content) error { return l.listGroup(ctx, checking, &groups[i], c) })
+	sched.Pause(ctx)
+	return cmp.Or(l.checks.Wait(), err)
 }
 
 type candidate struct {
@@ -35,7 +50,9 @@ type candidate struct {
 	row    int32
 }
 
-func (l *listing) listGroup(ctx context.Context, group *page, d *directory) error {
+// listGroup may leave a check running, in a context that outlasts it.
+func (l *listing) listGroup(ctx, checking context.Context, group *page, c *content) error {
+	d := c.directory
 	lacking, some := l.lacking(d)
 	if !some {
 		return nil
@@ -55,10 +72,21 @@ func (l *listing) listGroup(ctx context.Context, group *page, d *directory) erro
 	if err != nil || len(unsure) == 0 {
 		return err
 	}
-	if sure, err = l.withPoints(ctx, group, unsure); err == nil {
-		_, err = l.visitRows(d, lacking, sure, nil)
-	}
-	return err
+	sched.Pause(ctx)
+	l.checks.Go(func() error {
+		return round.Forked(checking, func(ctx context.Context) error {
+			giveBack, err := columns.Borrowed(l.view)(ctx, c.size)
+			if err != nil {
+				return err
+			}
+			defer giveBack()
+			if sure, err = l.withPoints(ctx, group, unsure); err == nil {
+				_, err = l.visitRows(d, lacking, sure, nil)
+			}
+			return err
+		})
+	})
+	return nil
 }
 
 // lacking marks the pairs that would add to the listing, and reports whether any row may.
@@ -104,6 +132,12 @@ func (l *listing) visitRows(d *directory, lacking []bool, rows, others []candida
 		}
 		return true
 	}
+	if l.filter.Tally != nil {
+		var err error
+		if rows, err = l.tallyRows(d, rows); err != nil {
+			return nil, err
+		}
+	}
 	for _, c := range rows {
 		if needless(c) {
 			continue
@@ -116,24 +150,54 @@ func (l *listing) visitRows(d *directory, lacking []bool, rows, others []candida
 	return slices.DeleteFunc(others, needless), nil
 }
 
-// withPoints returns those of some rows, which begin before the span and end after it, that have a point inside.
-func (l *listing) withPoints(ctx context.Context, group *page, rows []candidate) (kept []candidate, err error) {
-	var pages []page
-	for _, slice := range group.file.Slices(group.group, timesColumn) {
-		pages = append(pages, page{group.file, group.group, timesColumn, slice})
-	}
-	var timeline series.Timeline
-	err = l.read(ctx, pages, indexes(len(pages)), func(_ context.Context, i int, c *content) error {
-		for ; len(rows) > 0 && int(rows[0].row) < pages[i].First+pages[i].Rows; rows = rows[1:] {
-			times, err := timeline.Decode(c.Bytes(int(rows[0].row) - pages[i].First))
-			if err != nil {
-				return damaged("timestamps", err)
-			}
-			if first, _ := slices.BinarySearch(times, l.filter.MinTime); first < len(times) && times[first] <= l.latest {
-				kept = append(kept, rows[0])
-			}
+// tallyRows returns the rows that the filter's tally does not take as they are stored. The lock must be held.
+func (l *listing) tallyRows(d *directory, rows []candidate) (left []candidate, err error) {
+	tally := l.filter.Tally
+	l.numbered.Use(tally, len(d.within), d.pair)
+	var family *series.TalliedFamily
+	for i, c := range rows {
+		if i == 0 || c.family != rows[i-1].family {
+			family = tally.Stored(c.family.Name, c.family.Job, c.family.strands, min(len(rows)-i, int(c.family.end-c.row)))
 		}
-		return nil
+		if family == nil {
+			left = append(left, c)
+		} else {
+			l.numbered.Add(family, c.family.strands, d.rows[c.row].id.ID, d.numbersOf(c.row))
+		}
+	}
+	l.numbered.Flush()
+	return left, tally.Pay()
+}
+
+// withPoints returns those of some rows, which begin before the span and end after it, that have a point inside.
+func (l *listing) withPoints(ctx context.Context, group *page, rows []candidate) ([]candidate, error) {
+	var pages []page
+	var onPage [][]candidate
+	for _, slice := range group.file.Slices(group.group, timesColumn) {
+		n := sort.Search(len(rows), func(i int) bool { return int(rows[i].row) >= slice.First+slice.Rows })
+		if n > 0 {
+			pages, onPage = append(pages, page{group.file, group.group, timesColumn, slice}), append(onPage, rows[:n])
+		}
+		rows = rows[n:]
+	}
+	err := l.times.fetch(ctx, pages, func(_ context.Context, i int, c *content) (err error) {
+		onPage[i], err = l.keepWithPoints(&c.Vector, pages[i].First, onPage[i])
+		return damaged("timestamps", err)
 	})
-	return kept, err
+	return slices.Concat(onPage...), err
+}
+
+// keepWithPoints is withPoints for the times of the rows from some one on. It decodes each entry of a dictionary once.
+func (l *listing) keepWithPoints(times *columns.Vector, first int, rows []candidate) (_ []candidate, err error) {
+	var timeline series.Timeline
+	known, has := make([]bool, times.Strings.Len()), make([]bool, times.Strings.Len())
+	rows = slices.DeleteFunc(rows, func(c candidate) bool {
+		entry := times.Entry(int(c.row) - first)
+		if !known[entry] && err == nil {
+			known[entry] = true
+			has[entry], err = timeline.HasBetween(times.Strings.At(entry), l.filter.MinTime, l.latest)
+		}
+		return !has[entry]
+	})
+	return rows, err
 }

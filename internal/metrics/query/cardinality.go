@@ -3,11 +3,10 @@ package query
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"slices"
-	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/zeebo/xxh3"
 
 	"pail/internal/base/wire"
 	"pail/internal/metrics/series"
@@ -24,41 +23,35 @@ func (c Cardinality) add(l labels.Label, count uint64, memory *signal.Tab) {
 		*known += count
 		return
 	}
-	c[labels.Label{Name: strings.Clone(l.Name), Value: strings.Clone(l.Value)}] = new(count)
+	c[l] = new(count)
 	memory.Unpaid += int64(entryBytes + 2*(len(l.Name)+len(l.Value)))
 }
 
-func (c Cardinality) write(w *wire.Writer) {
-	for l, count := range c {
-		w.Text(l.Name)
-		w.Text(l.Value)
-		w.Uint(*count)
-	}
-}
-
-func (p Piece) count(ctx context.Context, s series.Selector) (Cardinality, error) {
-	counts := Cardinality{}
-	memory := signal.Tab{Charge: p.Charge}
-	var builder labels.ScratchBuilder
-	var spelled []byte
-	counted := map[xxh3.Uint128]struct{}{} // a listing may visit a series more than once
+// tally counts a piece's series. It does so twice if it meets a metric that several senders share, the second time with care for those.
+func (p Piece) tally(ctx context.Context, s series.Selector) (*series.Tally, error) {
 	reader := p.reader()
 	reader.Stored = p.notingScattered
 	s.LabelsOnly = true
-	return counts, reader.List(ctx, s, func(one *series.Series) error {
-		const countedBytes = 40
-		set := one.Labels(&builder)
-		spelled = set.Bytes(spelled)
-		before := len(counted)
-		if counted[xxh3.Hash128(spelled)] = struct{}{}; len(counted) == before {
-			return nil
+	for shared := map[string]bool{}; ; {
+		t := &series.Tally{Seed: p.Seed, Shared: shared, Memory: signal.Tab{Charge: p.Charge}}
+		if ctx.Value(byPairsKey{}) == nil {
+			s.Tally = t
 		}
-		memory.Unpaid += countedBytes
-		counts.add(labels.Label{}, 1, &memory)
-		set.Range(func(l labels.Label) { counts.add(l, 1, &memory) })
-		return memory.Add(0)
-	})
+		known := len(shared)
+		err := reader.List(ctx, s, func(one *series.Series) error {
+			t.Add(one)
+			return t.Pay()
+		})
+		if err != nil || len(shared) == known {
+			return t, err
+		}
+	}
 }
+
+type byPairsKey struct{}
+
+// ByPairs returns a context in which series are counted only in the plain way. Tests compare the two.
+func ByPairs(ctx context.Context) context.Context { return context.WithValue(ctx, byPairsKey{}, true) }
 
 // notingScattered is p.Stored, and calls p.Whole for each series whose other replicas may be in another piece.
 func (p Piece) notingScattered(ctx context.Context, s series.Selector, work series.Work) error {
@@ -83,34 +76,57 @@ func (c Client) Count(ctx context.Context, m Match) (Cardinality, error) {
 	s := m.selectors(series.Samples, 0)[0]
 	writeSelector(s, &w)
 	replies, err := c.Scanner.Scan(ctx, m.Keys(c.Hasher, c.Tenant), w.B)
-	counts := Cardinality{}
+	if slices.ContainsFunc(replies, func(reply []byte) bool { return len(reply) > 0 && reply[0] == irregular }) {
+		replies = make([][]byte, 1)
+		replies[0], err = c.asOnePiece().replyCounts(ctx, s)
+	}
+	const usualLabelBytes = 64
+	size := 0
+	for _, reply := range replies {
+		size += len(reply)
+	}
+	counts := make(Cardinality, size/usualLabelBytes)
 	memory := signal.Tab{Charge: c.charge}
 	for i := 0; i < len(replies) && err == nil; i++ {
-		r := wire.NewReader(replies[i])
-		for len(r.B) > 0 && err == nil {
-			label, count := labels.Label{Name: r.Text(), Value: r.Text()}, r.Uint()
-			if count == 0 && r.Err() == nil {
-				return c.asOnePiece().count(ctx, s)
-			}
-			counts.add(label, count, &memory)
-			err = cmp.Or(malformed(r.Err()), memory.Add(0), sched.Yield(ctx))
-		}
+		err = counts.addReply(ctx, replies[i], &memory)
 	}
 	return counts, err
 }
 
-// replyCounts ends with a count of zero if other pieces may have counted some of the same series.
+func (c Cardinality) addReply(ctx context.Context, reply []byte, memory *signal.Tab) error {
+	const labelsAtOnce = 1024
+	r, whole := wire.NewReader(reply), string(reply)
+	text := func() string { // which takes no memory of its own
+		size := len(r.Bytes())
+		return whole[len(whole)-len(r.B)-size:][:size]
+	}
+	err := readOutcome(r)
+	for len(r.B) > 0 && err == nil {
+		for i := 0; i < labelsAtOnce && len(r.B) > 0; i++ {
+			c.add(labels.Label{Name: text(), Value: text()}, r.Uint(), memory)
+		}
+		err = cmp.Or(malformed(r.Err()), memory.Add(0), sched.Yield(ctx))
+	}
+	return err
+}
+
+// replyCounts has the outcome irregular if other pieces may have counted some of the same series.
 func (p Piece) replyCounts(ctx context.Context, s series.Selector) ([]byte, error) {
 	whole, scattered := p.Whole, false
 	p.Whole = func(job string) bool {
 		scattered = scattered || !whole(job)
 		return true
 	}
-	counts, err := p.count(ctx, s)
-	var w wire.Writer
-	counts.write(&w)
-	if scattered {
-		Cardinality{{}: new(uint64)}.write(&w)
+	t, err := p.tally(ctx, s)
+	if scattered || err != nil {
+		return []byte{irregular}, err
 	}
-	return w.B, err
+	w := wire.Writer{B: []byte{succeeded}}
+	t.Each(func(name, value []byte, series uint64) {
+		w.Grow(len(name) + len(value) + 3*binary.MaxVarintLen64)
+		w.Bytes(name)
+		w.Bytes(value)
+		w.Uint(series)
+	})
+	return w.B, nil
 }

@@ -31,6 +31,8 @@ type Piece struct {
 	// Stored scans the series as they are stored, and Whole reports whether that finds all of a job's.
 	Stored series.Spread
 	Whole  func(job string) bool
+	// Seed is that of the IDs of the stored series.
+	Seed uint64
 	// Keeper, which may be nil, holds results for later queries.
 	Keeper direct.Keeper
 	// Charge and Borrow are signal.View's.

@@ -19,7 +19,7 @@ const (
 	evaluateRequest             // a Query; the reply is an outcome and a Result
 	aggregateRequest            // a Query and the number of one of its aggregations; the reply is an outcome and a partial
 	storedRequest               // a selector; the reply lists series as they are stored
-	countRequest                // a selector; the reply is a Cardinality
+	countRequest                // a selector; the reply is an outcome and a Cardinality
 	partRequest                 // a Query, the number of a direct.Part and its skipped steps; the reply is an outcome and an answeredPart
 	pageRequest                 // a paging; the reply is an outcome and a list of series or marks
 )

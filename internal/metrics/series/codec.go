@@ -279,3 +279,10 @@ func resize[T any](s []T, n int) []T {
 	}
 	return s[:n]
 }
+
+// HasBetween reports whether any of some encoded times lies between two, both included.
+func (t *Timeline) HasBetween(encoded []byte, minTime, maxTime int64) (bool, error) {
+	times, err := t.Decode(encoded)
+	first, _ := slices.BinarySearch(times, minTime)
+	return first < len(times) && times[first] <= maxTime, err
+}

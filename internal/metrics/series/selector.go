@@ -24,6 +24,8 @@ type Selector struct {
 	LabelsOnly bool
 	// Sought may be set beside LabelsOnly.
 	Sought *Sought
+	// Tally may be set beside LabelsOnly, for one worker. A scan may then add series to it as they are stored, and not visit those.
+	Tally *Tally
 	// Needs, unless it is nil, says which labels matter. A scan may leave the others out of a series of floats that has no siblings.
 	Needs func(Pair) bool
 	// Columns allows a scan to give floats in that form. Stride, unless it is zero, says that only

@@ -35,12 +35,15 @@ func (r Reader) List(ctx context.Context, s series.Selector, visit series.Visit)
 	if err != nil {
 		return err
 	}
+	if !read.byKey() {
+		s.Tally, read.Tally = nil, nil
+	}
 	if read.asSent {
 		return r.Scan(ctx, s, visit.OnAny)
 	}
 	defer read.release()
 	shared, err := read.listUnshared()
-	s.LabelsOnly = false
+	s.LabelsOnly, s.Tally = false, nil
 	r.Whole = func(string) bool { return true } // replicas do not change the labels
 	matchers := s.Matchers
 	for i := 0; i < len(shared) && err == nil; i++ {

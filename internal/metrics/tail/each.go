@@ -22,6 +22,7 @@ type scanner struct {
 	siblings siblings
 	lacking  lacking
 	sheetScanner
+	tallier
 	// So many series of a family have been visited without a sheet, and so many of those had only floats.
 	plain, floats int
 }
@@ -29,7 +30,8 @@ type scanner struct {
 var scanners = sync.Pool{New: func() any { return new(scanner) }}
 
 func (sc *scanner) release() {
-	sc.judged, sc.siblings.of = nil, nil
+	sc.numbered.Flush()
+	sc.judged, sc.siblings.of, sc.tallied = nil, nil, nil
 	sc.needed.Use(nil, 0)
 	sc.lacking.of, sc.lacking.family = nil, nil
 	sc.decoder.Release()
@@ -122,6 +124,9 @@ func (sc *scanner) eachOfFamily(ctx context.Context, p *Pinned, family []pinnedG
 
 // eachOfGroup reads runs and logs. If the group has a view, it takes only the rows that that lacks.
 func (sc *scanner) eachOfGroup(ctx context.Context, p *Pinned, g *pinnedGroup, visit series.Visit) error {
+	if family := p.filter.Tally.Stored(g.family.name, g.service.job, g.strands, 0); family != nil {
+		return sc.tallyGroup(ctx, p, g, family)
+	}
 	sought, v := p.filter.Sought, p.viewOf(g)
 	all := sought == nil || sought.LacksFamily(g.family.name, g.service.job)
 	if sought != nil && !sc.lacking.mayBeIn(g, p.filter) && !all {
