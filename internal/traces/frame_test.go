@@ -68,6 +68,11 @@ func (r *columnTrial) nextSpan() sent {
 	if r.idsApart > 0 {
 		s.span().SetSpanID(pcommon.SpanID{7: byte(1 + r.IntN(r.idsApart))})
 		s.span().SetParentSpanID(pcommon.SpanID{7: byte(r.IntN(r.idsApart))})
+		if len(r.all) > 0 && r.IntN(2) == 0 {
+			parent := oneOf(r.dice, r.all...).span()
+			s.span().SetTraceID(parent.TraceID())
+			s.span().SetParentSpanID(parent.SpanID())
+		}
 		s.span().SetEndTimestamp(s.span().StartTimestamp() + pcommon.Timestamp(oneOf(r.dice, -1, 1000+r.IntN(30), r.IntN(1e9))))
 		s.span().Attributes().PutInt("x", oneOf[int64](r.dice, 1, 2, 1<<40, -1<<40))
 	}
@@ -214,4 +219,28 @@ func TestARetryIsReadWholeOnlyOnce(t *testing.T) {
 	}
 	require.Greater(t, bytesRead(), block.Size()/2)
 	require.Less(t, bytesRead(), block.Size()/20)
+}
+
+func TestDependenciesAreNotLimitedAsSeriesAre(t *testing.T) {
+	const services = 230 // whose pairs are more than a metric may have series
+	var body []byte
+	for service := range services {
+		var spans [][]byte
+		for trace := range services {
+			parent := nest(spanParent, []byte{7: byte(1 + trace)})
+			spans = append(spans, spanOf(1+trace, byte(1+service), parent))
+		}
+		resource := nest(headField, textPair(resourceAttributes, "service.name", fmt.Sprint("s", service)))
+		body = append(body, nest(dataResources, resource, nest(listField, spans...))...)
+	}
+	store := newStore()
+	w, err := DecodeOTLP(source, body)
+	require.NoError(t, err)
+	_, err = store.Commit(w)
+	require.NoError(t, err)
+	require.NoError(t, store.Flush(t.Context()))
+	all, err := Dependencies(t.Context(), store.Scanner("a"), AllTime)
+	require.NoError(t, err)
+	require.Equal(t, services*(services-1), len(all))
+	require.Equal(t, Dependency{"s0", "s1", 1}, all[0])
 }

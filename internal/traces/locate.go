@@ -32,8 +32,7 @@ const (
 type locating struct {
 	*scan
 	tasks *round.Group
-	parts *projection
-	visit groupVisitor
+	found func(context.Context, groupRef) error
 }
 
 func (l *locating) start(ctx context.Context, task func(context.Context) error) {
@@ -42,6 +41,13 @@ func (l *locating) start(ctx context.Context, task func(context.Context) error) 
 
 // locate lends visit, once each, the row groups of blocks that may hold any of some keys.
 func (s *scan) locate(ctx context.Context, blocks []signal.Block, keys []uint64, parts *projection, visit groupVisitor) error {
+	return s.locateGroups(ctx, blocks, keys, func(ctx context.Context, g groupRef) error {
+		return s.readGroup(ctx, g, parts.columnsIn(g.block.blockLayout), visit)
+	})
+}
+
+// locateGroups is locate, but leaves the reading to its caller.
+func (s *scan) locateGroups(ctx context.Context, blocks []signal.Block, keys []uint64, found func(context.Context, groupRef) error) error {
 	hashes := make([]uint64, len(keys))
 	for i, key := range keys {
 		hashes[i] = hashOf(key)
@@ -60,7 +66,7 @@ func (s *scan) locate(ctx context.Context, blocks []signal.Block, keys []uint64,
 		}
 	}
 	tasks, ctx := round.NewGroup(ctx)
-	l := locating{s, tasks, parts, visit}
+	l := locating{s, tasks, found}
 	if len(old) > 0 {
 		l.start(ctx, func(ctx context.Context) error {
 			return l.inOld(ctx, old, carriers(slices.Concat(recent, old)), hashes)
@@ -202,6 +208,6 @@ func (l *locating) inGroups(ctx context.Context, n *noted, groups []int) error {
 		if !b.mayHold(l.view.Tenant, group, group+1) {
 			return nil
 		}
-		return l.readGroup(ctx, groupRef{block: b, group: group}, l.parts.columnsIn(b.blockLayout), l.visit)
+		return l.found(ctx, groupRef{block: b, group: group})
 	})
 }

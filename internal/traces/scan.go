@@ -80,7 +80,7 @@ func (t *tail) Scan(ctx context.Context, v signal.View, request []byte) ([]byte,
 	switch q.Verb {
 	case servicesVerb, operationsVerb:
 		return s.names(ctx, q.Verb, &q.Filter)
-	case matchVerb, measureVerb, valuesVerb, candidatesVerb, partsVerb:
+	case matchVerb, measureVerb, callsVerb, valuesVerb, candidatesVerb, partsVerb:
 		return s.answerTraceQL(ctx, &q)
 	case estimateVerb:
 		return s.estimate(ctx, &q.Filter, limit)

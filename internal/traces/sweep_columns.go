@@ -108,6 +108,9 @@ func (c *columnSweep) takeLookalikes(ctx context.Context, from *spanSource, rows
 	fields := newFieldReader(c.query.Fields, c.query.Fields, memory.Add)
 	visit := c.use.begin(c.query.Evaluator(ctx, memory.Add))
 	return c.eachSpanAt(ctx, from, rows, func(_ int32, span *Span) error {
+		if c.use.lookalike != nil {
+			return c.use.lookalike(span)
+		}
 		values, err := fields.read(span)
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"math"
 	"slices"
 
 	"pail/internal/base/keys"
@@ -98,9 +99,21 @@ func Measure(ctx context.Context, sc signal.Scanner, q *traceql.Query, w Window,
 	if q.Metric == nil {
 		return nil, refusal.Invalid.Errorf("the query has no metrics function: end it with one, such as | rate()")
 	}
+	return scanRequest{Verb: measureVerb, Filter: Filter{Window: w}, TraceQL: traceQLRequest{Text: q.Text, Grid: grid}}.measure(ctx, sc, q)
+}
+
+// tableOf returns an empty one. Only a query's memory limits how many services may call each other.
+func (q *scanRequest) tableOf(parsed *traceql.Query, charge func(bytes int) error) *traceql.Table {
+	table := parsed.Metric.Table(q.TraceQL.Grid, charge)
+	if q.Verb == callsVerb {
+		table.MaxSeries = math.MaxInt
+	}
+	return table
+}
+
+func (q scanRequest) measure(ctx context.Context, sc signal.Scanner, parsed *traceql.Query) ([]traceql.Series, error) {
 	tab := signal.Tab{Charge: sc.Charge}
-	table := q.Metric.Table(grid, tab.Add)
-	request := scanRequest{Verb: measureVerb, Filter: Filter{Window: w}, TraceQL: traceQLRequest{Text: q.Text, Grid: grid}}
+	table := q.tableOf(parsed, tab.Add)
 	var failure error
 	merge := func(r *wire.Reader) (nothing struct{}) { // as it is read, since cells take far more memory than their reply
 		if failure = cmp.Or(failure, table.ReadGroup(r), sched.Yield(ctx)); failure != nil {
@@ -108,7 +121,7 @@ func Measure(ctx context.Context, sc signal.Scanner, q *traceql.Query, w Window,
 		}
 		return nothing
 	}
-	err := askTraceQL(ctx, sc, request, !q.SpanBySpan(), merge, func([]struct{}) error { return nil })
+	err := askTraceQL(ctx, sc, q, !parsed.SpanBySpan(), merge, func([]struct{}) error { return nil })
 	err = cmp.Or(failure, err)
 	if err != nil {
 		return nil, err
@@ -171,12 +184,12 @@ type Dependency struct {
 
 // Dependencies returns who calls whom, in order, by the spans that start in a window. Their parents may start at any time.
 func Dependencies(ctx context.Context, sc signal.Scanner, w Window) ([]Dependency, error) {
-	const calls = "{ span:parentService != resource.service.name } | count_over_time() by (span:parentService, resource.service.name)"
-	q, err := traceql.Parse(calls, new(regex.Budget))
+	q, err := traceql.Parse(callsQuery, new(regex.Budget))
 	if err != nil {
 		return nil, err
 	}
-	series, err := Measure(ctx, sc, q, w, traceql.Grid{First: w.End, Step: 1, Points: 1})
+	asked := traceQLRequest{Text: q.Text, Grid: traceql.Grid{First: w.End, Step: 1, Points: 1}}
+	series, err := scanRequest{Verb: callsVerb, Filter: Filter{Window: w}, TraceQL: asked}.measure(ctx, sc, q)
 	all := make([]Dependency, len(series))
 	for i, s := range series {
 		all[i] = Dependency{s.Labels[0].Value.Text, s.Labels[1].Value.Text, uint64(s.Points[0].Value)}

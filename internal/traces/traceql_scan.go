@@ -30,7 +30,7 @@ func (s *scan) answerTraceQL(ctx context.Context, request *scanRequest) ([]byte,
 		lists, err := s.values(ctx, q, w, places)
 		return replyOf(lists, traceql.WriteValues, err)
 	case q.Metric != nil:
-		return s.measure(ctx, q, w, asked.Grid)
+		return s.measure(ctx, q, request)
 	}
 	matches, err := s.match(ctx, q, w, request.IDs, min(max(request.Limit, 1), MaxTraces), asked.Spans)
 	return replyOf(matches, Match.write, err)
@@ -86,6 +86,8 @@ type spanUse struct {
 	begin func(*traceql.Evaluator) resultVisitor
 	// rows, unless it is nil, takes those that are chosen of a row group.
 	rows func(*frame) error
+	// lookalike, unless it is nil, takes in place of begin a span that has the id and the start of another.
+	lookalike func(*Span) error
 	// once says that no span may be given twice.
 	once bool
 }
@@ -105,7 +107,12 @@ func (s *scan) eachResult(ctx context.Context, q *traceql.Query, w Window, begin
 	if q.SpanBySpan() {
 		return s.eachSpan(ctx, q, w, begin)
 	}
-	return s.eachTrace(ctx, q, w, nil, nil, func(_ ID, ev *traceql.Evaluator, r traceql.Result) error {
+	return s.eachTrace(ctx, q, w, nil, nil, resultsIn(w, begin))
+}
+
+// resultsIn returns what visits the spans of a window that a trace has yielded.
+func resultsIn(w Window, begin func(*traceql.Evaluator) resultVisitor) func(ID, *traceql.Evaluator, traceql.Result) error {
+	return func(_ ID, ev *traceql.Evaluator, r traceql.Result) error {
 		visit := begin(ev)
 		for span := range r.Spans() {
 			if !w.has(span.Start) {
@@ -116,7 +123,7 @@ func (s *scan) eachResult(ctx context.Context, q *traceql.Query, w Window, begin
 			}
 		}
 		return nil
-	})
+	}
 }
 
 // eachSpan is eachResult for a query that needs no traces.
@@ -152,9 +159,9 @@ func (s *scan) eachSpan(ctx context.Context, q *traceql.Query, w Window, begin f
 	})
 }
 
-func (s *scan) measure(ctx context.Context, q *traceql.Query, w Window, grid traceql.Grid) ([]byte, error) {
+func (s *scan) measure(ctx context.Context, q *traceql.Query, request *scanRequest) ([]byte, error) {
 	tab := signal.Tab{Charge: s.view.Charge}
-	table := q.Metric.Table(grid, tab.Add)
+	table, w := request.tableOf(q, tab.Add), request.Filter.Window
 	use := spanUse{once: q.Metric.CountsRepeats()}
 	use.begin = func(ev *traceql.Evaluator) resultVisitor {
 		var sample traceql.Sample
@@ -168,7 +175,13 @@ func (s *scan) measure(ctx context.Context, q *traceql.Query, w Window, grid tra
 	if !q.Metric.Compares() {
 		use.rows = func(f *frame) error { return f.measure(q.Metric, table) }
 	}
-	if err := s.useResults(ctx, q, w, use); err != nil {
+	var err error
+	if request.Verb == callsVerb && s.across == nil && ctx.Value(byRowsKey{}) == nil {
+		err = s.countCalls(ctx, q, w, table, use.begin)
+	} else {
+		err = s.useResults(ctx, q, w, use)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return table.Encode(ctx)

@@ -107,7 +107,7 @@ func runs[T any](items []T, order func(a, b T) int) iter.Seq[[]T] {
 
 // addSeries takes cells in the order of their points. Where there is none, a function that counts gives zero, and the others no point.
 func (p *plot) addSeries(by []Value, cells []Cell, value func([]Cell) float64, more ...Label) error {
-	if len(p.series) == maxSeries {
+	if len(p.series) == p.MaxSeries {
 		return errTooManySeries
 	}
 	counts := slices.Contains([]string{rate, countOverTime, histogramOverTime, compareSpans}, p.metric.function)

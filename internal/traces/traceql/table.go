@@ -43,6 +43,9 @@ func (g Grid) startsOf(point int) (first, last uint64) {
 
 // Table adds up the samples of a metric. Tables of different spans can be merged. Samples may be added concurrently.
 type Table struct {
+	// MaxSeries may be raised before any sample is added.
+	MaxSeries int
+
 	metric *Metric
 	grid   Grid
 
@@ -66,7 +69,7 @@ type Group struct {
 
 // Table returns an empty table, which charges as it grows.
 func (m *Metric) Table(grid Grid, charge func(bytes int) error) *Table {
-	return &Table{metric: m, grid: grid, charge: charge, byKey: map[string]*Group{}}
+	return &Table{MaxSeries: maxSeries, metric: m, grid: grid, charge: charge, byKey: map[string]*Group{}}
 }
 
 // Add adds each number in the sample of a span. The span must not start after the last point.
@@ -86,6 +89,11 @@ func (t *Table) Add(start uint64, s *Sample) error {
 		return nil
 	}
 	return t.merge(s.group, s.cells...)
+}
+
+// AddCount adds so many spans to the first point of a group, for a function that counts.
+func (t *Table) AddCount(by []Value, spans int) error {
+	return t.merge(by, Cell{Count: float64(spans)})
 }
 
 // merge adds some cells of a group.
@@ -131,7 +139,7 @@ func (t *Table) groupOf(by []Value) (*Group, error) {
 	if g := t.byKey[string(t.key)]; g != nil {
 		return g, nil
 	}
-	if len(t.groups) == maxSeries && t.metric.contrast == nil {
+	if len(t.groups) == t.MaxSeries && t.metric.contrast == nil {
 		return nil, errTooManySeries
 	}
 	g := &Group{By: slices.Clone(by)}
