@@ -140,3 +140,21 @@ func TestAQueryOfTwoSlowRoundsHasItsSnapshotHeld(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+type shardsOf func(shard.Request)
+
+func (f shardsOf) Scan(_ context.Context, req shard.Request) ([]byte, error) {
+	f(req)
+	return nil, nil
+}
+
+func TestAReadThatStreamsHasItsSnapshotHeldFromItsFirstScan(t *testing.T) {
+	for streams, want := range map[bool]time.Duration{false: 0, true: queryTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			held := time.Duration(-1)
+			r := newReader(t, catalog.Snapshot{}, shardsOf(func(req shard.Request) { held = req.Hold }))
+			require.NoError(t, scanAll(t.Context(), r, signal.Query{Streams: streams}))
+			require.Equal(t, want, held)
+		})
+	}
+}

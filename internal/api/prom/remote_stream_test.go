@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/klauspost/compress/s2"
@@ -178,4 +180,55 @@ func TestAnImportGetsSamplesUnlessItTakesOnlyChunks(t *testing.T) {
 	require.Len(t, want, 3)
 	request.AcceptedResponseTypes = slices.Clone(asPrometheus[:1])
 	require.Equal(t, want, s.linesOfStream(s.post("/api/v1/read", "default", 1, &request)))
+}
+
+// overtaking fails one scan, and then starts its read again, as compaction makes the core do.
+type overtaking struct {
+	api.Backend
+	scansLeft *atomic.Int64
+}
+
+type overtakenScanner struct {
+	signal.Scanner
+	scansLeft *atomic.Int64
+}
+
+var errOvertaken = errors.New("overtaken")
+
+func (o overtaking) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
+	warnings, err := o.Backend.Read(ctx, q, func(ctx context.Context, sc signal.Scanner) error { return run(ctx, overtakenScanner{sc, o.scansLeft}) })
+	if errors.Is(err, errOvertaken) {
+		return o.Backend.Read(ctx, q, run)
+	}
+	return warnings, err
+}
+
+func (s overtakenScanner) Scan(ctx context.Context, r keys.Range, request []byte) ([][]byte, error) {
+	if s.scansLeft.Add(-1) == 0 {
+		return nil, errOvertaken
+	}
+	return s.Scanner.Scan(ctx, r, request)
+}
+
+func TestAStreamStartsAgainOnlyUntilItHasBegun(t *testing.T) {
+	handler := apitest.NewServer(map[signal.Kind]*signaltest.Store{signal.Metrics: signaltest.New(metrics.New(signaltest.Hasher), nil)})
+	scansLeft := new(atomic.Int64)
+	handler.Backend = overtaking{handler.Backend, scansLeft}
+	Register(handler)
+	s := server{t, handler}
+	var sent prompb.WriteRequest
+	for i := range 3 * pagesAtOnce {
+		sent.Timeseries = append(sent.Timeseries, timeSeries(1, "__name__", "up", "pod", fmt.Sprint(i)))
+	}
+	s.write("", &sent)
+	read := func() []string {
+		return s.linesOfStream(s.post("/api/v1/read", "default", 1, &prompb.ReadRequest{Queries: []*prompb.Query{{EndTimestampMs: 1e6}}, AcceptedResponseTypes: asPrometheus}))
+	}
+	const beforeTheFirstWrite = 2 + pagesAtOnce
+	for scan := range int64(beforeTheFirstWrite) {
+		scansLeft.Store(1 + scan)
+		require.Len(t, read(), len(sent.Timeseries))
+	}
+	scansLeft.Store(1 + beforeTheFirstWrite)
+	require.PanicsWithValue(t, http.ErrAbortHandler, func() { read() }, "no client may take a part for the whole")
 }
