@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"pail/lab/launch"
 )
 
 var (
@@ -26,10 +28,11 @@ type nodeTotals struct {
 	span        time.Duration
 	cpu, memory map[string]float64 // by URL
 	strain      map[string]float64 // by series
+	wait        launch.Metrics
 }
 
 func newNodeTotals() nodeTotals {
-	return nodeTotals{cpu: map[string]float64{}, memory: map[string]float64{}, strain: map[string]float64{}}
+	return nodeTotals{cpu: map[string]float64{}, memory: map[string]float64{}, strain: map[string]float64{}, wait: launch.Metrics{}}
 }
 
 func (t *nodeTotals) add(earlier, now reading) {
@@ -45,6 +48,9 @@ func (t *nodeTotals) add(earlier, now reading) {
 		t.cpu[url] += metrics[cpuSeries.name] - before[cpuSeries.name]
 		t.memory[url] = max(t.memory[url], metrics[memorySeries.name])
 		for name, value := range metrics {
+			if waitSeries.MatchString(name) {
+				t.wait[name] += value - before[name]
+			}
 			if value > before[name] && strainSeries.MatchString(name) {
 				t.strain[name] = rounded(t.strain[name] + value - before[name])
 			}

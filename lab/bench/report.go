@@ -82,6 +82,9 @@ type Report struct {
 	Timeline   []Point                  `json:"timeline"`
 	Phases     []Phase                  `json:"phases,omitempty"`
 
+	// Wait splits the time until a write has been read back.
+	Wait []WaitPart `json:"wait,omitempty"`
+
 	QueryNodes []NodeCost `json:"query_nodes,omitempty"`
 	// Strain is by how much the nodes' counters of waits, refusals, hedges and retries rose.
 	Strain map[string]float64 `json:"strain,omitempty"`
@@ -186,6 +189,7 @@ func (r *run) report(ctx context.Context, s *samples, settled *Settled) *Report 
 	out.addCosts(r, s)
 	out.addActivity(r.activity)
 	out.addNodes(r.nodeTotals, r.Queriers)
+	out.addWait(r.nodeTotals, from.store, to.store)
 	out.addWorstWindow()
 	out.Zones, out.Uneven = r.Zones, r.Uneven
 	out.SegmentReads = to.store.segmentReadsSince(from.store)

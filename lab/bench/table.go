@@ -38,6 +38,7 @@ func (out *Report) Table() string {
 		t.latency(c, out.Classes[c.String()])
 	}
 	t.line("write_read p99 in the worst %d s: %s ms", timelineSeconds, out.WorstWriteReadP99)
+	t.wait(out.Wait)
 	t.line("\n%-18s %9s %9s %9s %9s %9s %9s", "a second", "writes", "samples", "lines", "spans", "queries", "selected")
 	for i, l := range []Load{out.Offered, out.Achieved} {
 		t.line("%-18s %9.0f %9.0f %9.0f %9.0f %9.1f %9.0f", []string{"offered", "achieved"}[i], l.Writes, l.Samples, l.Lines, l.Spans, l.Queries, l.Series)

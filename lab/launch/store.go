@@ -28,6 +28,8 @@ type Stats struct {
 	Created int64
 	// Folders splits Stored by what precedes a key's first slash.
 	Folders map[string]Stored
+	// Times is s3.Times.
+	Times map[string]map[int]int64 `json:"put_ms"`
 }
 
 // Stored is an amount of objects.

@@ -151,7 +151,7 @@ func (s *Spread) toAll(w http.ResponseWriter, r *http.Request, lead int, join fu
 }
 
 func addStats(replies [][]byte) ([]byte, error) {
-	sum := Stats{Folders: map[string]Usage{}}
+	sum := Stats{Folders: map[string]Usage{}, Times: Times{}}
 	for _, reply := range replies {
 		var s Stats
 		if err := json.Unmarshal(reply, &s); err != nil {
@@ -162,6 +162,11 @@ func addStats(replies [][]byte) ([]byte, error) {
 		sum.Usage, sum.Created, sum.Profile = sum.plus(s.Usage), sum.Created+s.Created, s.Profile
 		sum.BytesRead += s.BytesRead
 		sum.Segments = Segments{sum.Segments.Committed + s.Segments.Committed, sum.Segments.Read + s.Segments.Read}
+		for name, counts := range s.Times {
+			for millis, puts := range counts {
+				sum.Times.add(name, millis, puts)
+			}
+		}
 		for name, folder := range s.Folders {
 			sum.Folders[name] = sum.Folders[name].plus(folder)
 		}
