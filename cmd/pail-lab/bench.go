@@ -23,7 +23,7 @@ type benchCommand struct {
 	Scale   float64       `help:"The fleet's size. 1 is 8,000 hosts. By default it is 0.1, or 0.04 with --uneven." placeholder:"F"`
 	Seconds int           `help:"How long to measure. The rules' windows take 300 s to fill." default:"330"`
 	Warmup  time.Duration `help:"Load before that, which is checked but not measured." default:"5s"`
-	Profile string        `help:"The stand-in's profile: none, s3, stalls (the default), hostile, together, narrow or down."`
+	Profile string        `help:"The stand-in's profile: none, s3, quick, stalls (the default), hostile, together, narrow or down."`
 	Seed    uint64        `help:"Chooses the fleet and its data. Random by default."`
 	// HotService shows whether one service's logs overload a shard. It is off because the standard fleet has no such service. Turn
 	// it on after a change to splitting or placement. The gain was not measured, and no journal entry covers the flag.

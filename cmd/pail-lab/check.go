@@ -23,7 +23,7 @@ type checkCommand struct {
 	Seed    uint64        `help:"Chooses the load, the faults and the store's delays. Random by default."`
 	Faults  []string      `help:"The faults to inject, of: ${enum}. All leaves out listings." default:"all" enum:"all,none,kill,kill-all,term,pause,down,cut-bucket,cut-peers,partition,isolate,join,listings"`
 	Longest time.Duration `help:"The longest that one fault lasts, if that is under a quarter of the run." default:"30s"`
-	Profile string        `help:"The stand-in's profile." default:"hostile" enum:"none,s3,stalls,hostile,together,narrow,listings"`
+	Profile string        `help:"The stand-in's profile." default:"hostile" enum:"none,s3,quick,stalls,hostile,together,narrow,listings"`
 	Rate    uint          `help:"New writes a second. Each brings about four reads." default:"30"`
 	// Age shows in minutes what a read costs after a long run: see journal/aged-store.md. It is off because an hour's writes
 	// take a minute or two to send, and as long to audit. Set it after a change to blocks or scans.

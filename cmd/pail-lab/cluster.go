@@ -72,7 +72,7 @@ func describe(c *launch.Cluster) string {
 type clusterCommand struct {
 	Ingesters int    `help:"How many ingesters." default:"1"`
 	Queriers  int    `help:"How many query nodes." default:"1"`
-	Profile   string `help:"The stand-in's profile." default:"none" enum:"none,s3,stalls,hostile,together,narrow,listings,down"`
+	Profile   string `help:"The stand-in's profile." default:"none" enum:"none,s3,quick,stalls,hostile,together,narrow,listings,down"`
 	nodeFlags
 }
 

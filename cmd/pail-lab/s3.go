@@ -21,7 +21,7 @@ type s3Command struct {
 	Listen string `default:"127.0.0.1:9000" help:"The address to serve on."`
 	// Profile turns on a real store's delays and faults: under s3 a small put took 61.9 ms at the median, against 0.5. It is none
 	// so that the stand-in adds no delay unasked. Set it for any figure of latency. See journal/s3-stand-in.md.
-	Profile string  `default:"none" enum:"none,s3,stalls,hostile,together,narrow,listings,down" help:"How the store behaves: ${enum}."`
+	Profile string  `default:"none" enum:"none,s3,quick,stalls,hostile,together,narrow,listings,down" help:"How the store behaves: ${enum}."`
 	Uplink  float64 `default:"3.45" placeholder:"MB/S" help:"How fast each client can upload under narrow. A client is a host and an access key; keys that begin with 'query' are not limited."`
 	// Dir and Memory let the stand-in hold more than fits in memory: with 0.8 GB of Memory its peak in a rush was 1.4. The gain of
 	// Dir was not measured. They are off because a busy disk could show in the figures, above all with Dir, where each put writes

@@ -21,6 +21,7 @@ type Profile string
 const (
 	None     Profile = "none"     // no delay
 	S3       Profile = "s3"       // the latency, speed and request limits of S3 Standard
+	Quick    Profile = "quick"    // S3 with the delays that are assumed of a store of low latency
 	Stalls   Profile = "stalls"   // 1% of requests stall for seconds
 	Hostile  Profile = "hostile"  // errors, lost replies, late effects, held keys, cut bodies
 	Together Profile = "together" // requests close in time to one folder share their delay, and a few take very long
@@ -32,10 +33,10 @@ const (
 // ParseProfile returns the profile with this name.
 func ParseProfile(name string) (Profile, error) {
 	switch p := Profile(name); p {
-	case None, S3, Stalls, Hostile, Together, Narrow, Listings, Down:
+	case None, S3, Quick, Stalls, Hostile, Together, Narrow, Listings, Down:
 		return p, nil
 	}
-	return "", fmt.Errorf("no profile is called %q; there are none, s3, stalls, hostile, together, narrow, listings and down", name)
+	return "", fmt.Errorf("no profile is called %q; there are none, s3, quick, stalls, hostile, together, narrow, listings and down", name)
 }
 
 // Op is a kind of request.
@@ -53,7 +54,12 @@ const (
 func (op Op) writes() bool { return op == Put || op == Delete }
 
 // latencies are the median and the 99th percentile of each operation, in milliseconds.
-var latencies = [Ops]struct{ p50, p99 float64 }{Put: {60, 200}, Get: {25, 100}, List: {30, 120}, Delete: {30, 120}}
+type latencies [Ops]struct{ p50, p99 float64 }
+
+var (
+	standardLatencies = latencies{Put: {60, 200}, Get: {25, 100}, List: {30, 120}, Delete: {30, 120}}
+	quickLatencies    = latencies{Put: {7, 20}, Get: {4, 12}, List: {10, 30}, Delete: {10, 30}}
+)
 
 const (
 	bytesPerSecond  = 80e6
@@ -128,14 +134,17 @@ func between(least, most time.Duration, random *rand.Rand) time.Duration {
 // and the same quantile of their operations' delays.
 func draw(p Profile, r Request, random *rand.Rand) (f fate) {
 	const z99 = 2.3263 // the 99th percentile of the standard normal distribution
-	usual := latencies[r.Op]
+	usual := standardLatencies[r.Op]
+	if p == Quick {
+		usual = quickLatencies[r.Op]
+	}
 	ms := usual.p50 * math.Pow(usual.p99/usual.p50, random.NormFloat64()/z99)
 	half := time.Duration(ms * float64(time.Millisecond) / 2)
 	f.before, f.after = half+transferTime(r.Size), half
 	heads := func() bool { return random.IntN(2) == 0 }
 
 	var stall time.Duration
-	if p != S3 && random.Float64() < stallShare {
+	if p != S3 && p != Quick && random.Float64() < stallShare {
 		stall = between(minStall, maxStall, random)
 	}
 	if p == Together && random.Float64() < longShare {
