@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"pail/internal/base/hedge"
 	"pail/internal/sched"
 )
 
@@ -116,10 +117,11 @@ func later(a, b time.Time) time.Time {
 
 // copies returns how many attempts of each put start at once. A second cuts
 // the store's tail by more than twice the flushes would cut the wait for one, until
-// the interval is long. So the shorter the interval, the more there are.
+// the interval is long beside a put. So the shorter the interval and the slower the store, the more there are.
+// Where a put takes little longer than the soonest hedge waits, a hedge does nearly as well.
 // A starved node copies only a segment whose rows have cost far more CPU than its puts will.
 func (w *Writer) copies(segmentBytes int64) int {
-	const oneAt = 400 * time.Millisecond
+	oneAt := min(10*max(w.Client.Delays().Put-hedge.Soonest, 0), 400*time.Millisecond)
 	if segmentBytes < worthAFlush && sched.From(w.life).Starved() {
 		return 1
 	}

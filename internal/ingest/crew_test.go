@@ -16,6 +16,7 @@ import (
 
 	"pail/internal/health"
 	"pail/internal/sched"
+	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
 )
 
@@ -172,7 +173,7 @@ func TestAZoneThatIsShortOfWhatAllShareGetsNoMoreFlushers(t *testing.T) {
 
 func TestAStarvedFlusherCopiesOnlySegmentsThatAreNotSmall(t *testing.T) {
 	starved := sched.New(sched.Config{Memory: 1 << 30, Lateness: func() time.Duration { return time.Second }})
-	m := new(testZone).add(starved.Context(t.Context()), nil, DefaultInterval, 1<<20)
+	m := new(testZone).add(starved.Context(t.Context()), bucket.NewClient(bucket.NewMemory(), bucket.ClientOptions{}), DefaultInterval, 1<<20)
 	require.Equal(t, 1, m.copies(worthAFlush-1))
 	require.Equal(t, 2, m.copies(worthAFlush))
 }
