@@ -79,6 +79,15 @@ func (c *Client) Distance() time.Duration {
 	return c.pace.distance
 }
 
+// Delays are the median times of a client's recent requests, without that of their bytes.
+type Delays struct{ Put, Get, List time.Duration }
+
+// Delays returns how quick the store is. Until there are samples, it is taken for S3 Standard.
+func (c *Client) Delays() Delays {
+	of := &c.pace.latencies
+	return Delays{Put: of[opPut].Median(), Get: of[opGet].Median(), List: of[opList].Median()}
+}
+
 // observe learns from a request that was answered.
 func (p *pace) observe(op operation, took time.Duration, size int64) {
 	if op == opPut && size >= largePut {

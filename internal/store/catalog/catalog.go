@@ -16,9 +16,11 @@ import (
 )
 
 const (
-	refreshGap     = 50 * time.Millisecond
-	refreshTimeout = 30 * time.Second
-	pagesAtOnce    = 32
+	// Refreshes begin half a get apart, within these bounds.
+	leastRefreshGap = 10 * time.Millisecond
+	refreshGap      = 50 * time.Millisecond
+	refreshTimeout  = 30 * time.Second
+	pagesAtOnce     = 32
 )
 
 // Catalog is a node's copy of the newest checkpoint it has read.
@@ -26,6 +28,7 @@ type Catalog struct {
 	Store
 	client  *bucket.Client
 	refresh *round.Shared[*Checkpoint]
+	copies  atomic.Int64 // of the next get of the checkpoint, as a survey has asked
 	current atomic.Pointer[Checkpoint]
 	roster  atomic.Pointer[Roster]
 	changed round.Broadcast
@@ -87,10 +90,14 @@ func (c *Catalog) Current() *Checkpoint { return c.current.Load() }
 // Changed returns a channel that is closed when Current or Roster next changes.
 func (c *Catalog) Changed() <-chan struct{} { return c.changed.Next() }
 
+// Delays returns those of the store.
+func (c *Catalog) Delays() bucket.Delays { return c.client.Delays() }
+
 // Refresh returns a checkpoint at least as new as the one stored when it was called.
 func (c *Catalog) Refresh(ctx context.Context) (*Checkpoint, error) { return c.refresh.Join(ctx) }
 
 func (c *Catalog) load(ctx context.Context) (*Checkpoint, error) {
+	c.refresh.SetGap(min(max(c.client.Delays().Get/2, leastRefreshGap), refreshGap))
 	begun := time.Now()
 	trouble := c.trouble.Load()
 	known := c.Current()
@@ -113,7 +120,7 @@ func (c *Catalog) load(ctx context.Context) (*Checkpoint, error) {
 func (c *Catalog) fetch(ctx context.Context, known *Checkpoint) (*Checkpoint, error) {
 	var lostIn uint64 // a generation of which a page was unreadable
 	for {
-		object, err := c.client.Get(ctx, CheckpointKey, bucket.GetOptions{IfNoneMatch: known.etag})
+		object, err := c.client.Get(ctx, CheckpointKey, bucket.GetOptions{IfNoneMatch: known.etag, Copies: int(c.copies.Swap(0))})
 		switch {
 		case errors.Is(err, bucket.ErrNotModified):
 			return known, nil

@@ -43,8 +43,8 @@ func encodeRoll(lanes []commit.Registration) []byte {
 	return rollFormat.Seal(func(w *wire.Writer) { wire.WriteList(w, lanes, commit.Registration.Encode) })
 }
 
-func (c *Catalog) readRoll(ctx context.Context) (*roll, error) {
-	object, err := c.client.Get(ctx, RollKey, bucket.GetOptions{})
+func (c *Catalog) readRoll(ctx context.Context, copies int) (*roll, error) {
+	object, err := c.client.Get(ctx, RollKey, bucket.GetOptions{Copies: copies})
 	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 		return nil, fmt.Errorf("read the roll of new lanes: %w", err)
 	}
@@ -64,8 +64,8 @@ func (c *Catalog) readRoll(ctx context.Context) (*roll, error) {
 }
 
 // enrolled reads the lanes of the roll.
-func (c *Catalog) enrolled(ctx context.Context) (ids []commit.LaneID, err error) {
-	known, err := c.readRoll(ctx)
+func (c *Catalog) enrolled(ctx context.Context, copies int) (ids []commit.LaneID, err error) {
+	known, err := c.readRoll(ctx, copies)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +92,7 @@ func (c *Catalog) Enrol(ctx context.Context, reg commit.Registration) {
 
 // AuditRoll returns the lanes of the roll, or damage if it is corrupt. It may be missing, as it is from a store of an earlier format.
 func (c *Catalog) AuditRoll(ctx context.Context) ([]commit.Registration, error) {
-	found, err := c.readRoll(ctx)
+	found, err := c.readRoll(ctx, 1)
 	switch {
 	case err != nil:
 		return nil, err
@@ -116,7 +116,7 @@ func (c *Catalog) MendRoll(ctx context.Context) error {
 func (c *Catalog) addToRoll(ctx context.Context, lanes ...commit.Registration) error {
 	var confirming round.Group
 	confirming.Go(func() error { return c.Confirm(ctx) })
-	stored, err := c.readRoll(ctx)
+	stored, err := c.readRoll(ctx, 1)
 	if err := cmp.Or(confirming.Wait(), err); err != nil {
 		return err
 	}
