@@ -181,14 +181,15 @@ func (w *Writer) resendIfLate(t *trip) {
 // resend sends the writes of a late trip to another flusher too, and reports whether that is done with. While the
 // first is alive there is a budget, because when all are slow, resends would take what first attempts need.
 // So a resend costs as many attempts as there are convoys under way. One that the flusher has not
-// got yet is no exception, since on a full link it is still on its way. w.mu must be held.
+// got yet is no exception, since on a full link it is still on its way. Nor is a silent one while this node is
+// starved, since every flusher is silent then. w.mu must be held.
 func (w *Writer) resend(t *trip) bool {
 	cost := float64(len(w.sender.convoys))
 	own := slices.DeleteFunc(slices.Clone(t.writes), func(wr *write) bool { return wr.handed || wr.finished() })
 	switch {
 	case len(own) == 0:
 		return true
-	case w.silent(t.flusher.Node):
+	case w.silent(t.flusher.Node) && (!w.starved() || w.Health.State(t.flusher.Node) == health.Dead):
 		w.commits.Count(health.Suspected)
 	case w.draining && slices.ContainsFunc(own, newTo(w.Self)): // there will be no later chance
 		w.commits.Count(health.Late)
