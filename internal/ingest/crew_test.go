@@ -83,18 +83,25 @@ func TestHazard41ClocksThatDifferBySecondsCostAtMostAnInterval(t *testing.T) {
 }
 
 func TestByDefaultCommitsFollowTheBytesAndASetIntervalHolds(t *testing.T) {
-	const perSecond, seconds, twoPuts = 20, 10, 20 * time.Millisecond
+	const perSecond, seconds, quickPut, slowPut = 20, 10, 10 * time.Millisecond, 50 * time.Millisecond
 	for name, c := range map[string]struct {
-		small, longest time.Duration
-		bytes          int
-		putsPerSecond  float64
+		small, longest, put time.Duration
+		bytes               int
+		putsPerSecond       float64
 	}{
-		"a trickle":                   {DefaultSmallInterval, DefaultSmallInterval, 200, 3.2},
-		"a stream":                    {DefaultSmallInterval, DefaultInterval, 70_000, 40},
-		"a trickle at a set interval": {0, DefaultInterval, 200, 40},
+		"a trickle":                   {DefaultSmallInterval, DefaultSmallInterval, quickPut, 200, 3.2},
+		"a stream":                    {DefaultSmallInterval, DefaultInterval, slowPut, 70_000, 40},
+		"a stream to a quick store":   {DefaultSmallInterval, DefaultInterval, quickPut, 70_000, 20},
+		"a trickle to a slow store":   {DefaultSmallInterval, DefaultSmallInterval, slowPut, 200, 3.2},
+		"a trickle at a set interval": {0, DefaultInterval, slowPut, 200, 40},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runAt(t, DefaultInterval, func(t *testing.T, r rig) {
+				twoPuts := 2 * c.put
+				r.store.before.Store(new(func(context.Context, string) error {
+					time.Sleep(c.put - quickPut)
+					return nil
+				}))
 				r.mu.Lock()
 				r.SmallInterval, r.BufferBytes = c.small, 1<<30
 				r.mu.Unlock()

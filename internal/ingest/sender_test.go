@@ -2,12 +2,16 @@ package ingest
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/hedge"
 	"pail/internal/health"
 	"pail/internal/sched"
 	"pail/internal/store/bucket"
@@ -63,4 +67,36 @@ func TestANewSenderWaitsAWhileForARosterThatListsIt(t *testing.T) {
 		m.unlisted.Store(true)
 		require.InDelta(t, joinWithin, m.mustWrite(t), float64(time.Second/2))
 	})
+}
+
+func TestOnlyAStarvedSenderPaysToSendAWriteAgainPastASilentFlusher(t *testing.T) {
+	for lateness, pays := range map[time.Duration]bool{0: false, time.Second: true} {
+		asLastOfTwelve(t, lateness, func(t *testing.T, m *member) {
+			m.mustWrite(t)
+			require.True(t, m.resends.Spend(hedge.Burst))
+			m.zone.members[0].paused.Store(true)
+			var writes sync.WaitGroup
+			for range 20 {
+				writes.Go(func() {
+					_, err := m.Write(t.Context(), sliceOf("a"), false)
+					assert.NoError(t, err)
+				})
+				time.Sleep(DefaultInterval)
+			}
+			require.Equal(t, pays, testutil.ToFloat64(m.meter.resentWrites) == 0)
+			writes.Wait()
+		})
+	}
+}
+
+func TestASenderGathersWritesOnlyWhileItIsStarved(t *testing.T) {
+	for lateness, gathers := range map[time.Duration]bool{20 * time.Millisecond: false, time.Second: true} {
+		asLastOfTwelve(t, lateness, func(t *testing.T, m *member) {
+			m.commits.Latency.Observe(stuckAfter)
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.sender.sent = time.Now()
+			require.Equal(t, gathers, m.untilNextHandOver() > 0)
+		})
+	}
 }
