@@ -94,8 +94,8 @@ func (z zone) crewOf(roster *catalog.Roster) ingest.Crew {
 	return ingest.Crew{Ranking: slices.Concat(flushers, spares), Size: max(len(flushers), 1)}
 }
 
-func (z zone) Hand(ctx context.Context, to commit.Writer, rows segment.Slice, receiptAfter time.Duration, received ingest.Receipt) (ingest.Outcome, error) {
-	in := &calls.HandOver{ReceiptAfterNanoseconds: int64(receiptAfter)}
+func (z zone) Hand(ctx context.Context, to commit.Writer, rows segment.Slice, terms ingest.Terms, received ingest.Receipt) (ingest.Outcome, error) {
+	in := &calls.HandOver{ReceiptAfterNanoseconds: int64(terms.ReceiptAfter), Aimed: terms.Aimed}
 	var out calls.Taken
 	request := appendFrame([]byte{byte(methodHand)}, in, &rows)
 	defer spare.Put(request)
@@ -130,7 +130,8 @@ func (c *Cluster) serveHand(ctx context.Context, r *wire.Reader, reply func([]by
 		c.addPressure(out)
 		return reply(appendFrame(nil, out, nil))
 	}
-	outcome, err := c.Writer.Take(ctx, rows, time.Duration(in.ReceiptAfterNanoseconds), func(held time.Duration) {
+	terms := ingest.Terms{ReceiptAfter: time.Duration(in.ReceiptAfterNanoseconds), Aimed: in.Aimed}
+	outcome, err := c.Writer.Take(ctx, rows, terms, func(held time.Duration) {
 		_ = answer(&calls.Taken{Receipt: true, HeldNanoseconds: int64(held)}) // if the caller has gone, the last answer fails too
 	})
 	peer.Concluding(ctx)
@@ -138,7 +139,7 @@ func (c *Cluster) serveHand(ctx context.Context, r *wire.Reader, reply func([]by
 	case err != nil:
 		return err
 	case outcome.Declined:
-		return answer(&calls.Taken{Declined: true, UnableNanoseconds: int64(outcome.Unable)})
+		return answer(&calls.Taken{Declined: true, HeldNanoseconds: int64(outcome.Held), UnableNanoseconds: int64(outcome.Unable)})
 	}
 	return answer(&calls.Taken{Commit: commitMessage(outcome.ID), HeldNanoseconds: int64(outcome.Held)})
 }

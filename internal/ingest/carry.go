@@ -114,6 +114,8 @@ func (w *Writer) arrive(t *trip, outcome Outcome, err error) {
 		if t.hung() && w.starved() {
 			w.noteLate(t)
 		}
+	case outcome.missed():
+		w.meter.missed.Inc()
 	case outcome.Declined:
 		w.meter.declined.Inc()
 		w.shun(t.flusher, shun{unableSince: ago(outcome.Unable)}, w.untilRoom)
@@ -122,7 +124,7 @@ func (w *Writer) arrive(t *trip, outcome Outcome, err error) {
 	}
 	if err == nil && t.flusher.Node != w.Self {
 		w.sender.lost = 0
-		if !outcome.Declined {
+		if !outcome.Declined || outcome.missed() {
 			w.sender.aims.learn(w.Zone.Crew(), w.FlushInterval, t.flusher.Node, w.wallClock(t.began), outcome.Held)
 		}
 	}
@@ -135,6 +137,7 @@ func (w *Writer) arrive(t *trip, outcome Outcome, err error) {
 		case wr.handed:
 			w.finish(wr, commit.ID{}, errSlow)
 		default:
+			wr.missed = wr.missed || outcome.missed()
 			w.unsent.push(wr)
 		}
 		w.release(wr)

@@ -69,6 +69,24 @@ func (w *Writer) due() time.Time {
 	return later(soonest, w.clock.last.Add(w.interval()-sooner))
 }
 
+// missedFlush returns how long a write that comes now would wait here, if that is most
+// of a period, so that another of the crew flushes much sooner. Otherwise it returns zero. w.mu must be held.
+func (w *Writer) missedFlush() time.Duration {
+	crew, now := w.Zone.Crew(), w.wallClock(time.Now())
+	rank := crew.rank(w.Self)
+	if crew.Size < 2 || rank >= crew.Size {
+		return 0
+	}
+	wait := crew.nextFlush(rank, w.FlushInterval, now).Sub(now)
+	if !w.boarded.empty() { // its timer may be late
+		wait = min(wait, time.Until(w.due()))
+	}
+	if wait <= time.Duration(crew.beat(w.FlushInterval)+crew.period(w.FlushInterval))/2 {
+		return 0
+	}
+	return wait
+}
+
 // price returns how much of SmallInterval a flush of some bytes uses up. A hurried one has a budget of its own.
 func (w *Writer) price(bytes int64) time.Duration {
 	if w.hurried() {

@@ -105,7 +105,7 @@ func (w *Writer) entrust(n int) {
 // insist hands rows to one peer until it takes them.
 func (w *Writer) insist(ctx context.Context, to commit.Writer, rows segment.Slice) (commit.ID, error) {
 	for ctx.Err() == nil {
-		outcome, err := w.Zone.Hand(ctx, to, rows, ReceiptAfter, func(time.Duration) {})
+		outcome, err := w.Zone.Hand(ctx, to, rows, Terms{ReceiptAfter: ReceiptAfter}, func(time.Duration) {})
 		if err != nil || !outcome.Declined {
 			return outcome.ID, err
 		}

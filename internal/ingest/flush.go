@@ -44,9 +44,9 @@ type flusher struct {
 	turn chan time.Time
 }
 
-// Take is Write for the writes of another ingester. It calls received if it takes longer than receiptAfter.
+// Take is Write for the writes of another ingester. It calls received if it takes longer than the terms say.
 // The rows go no further: they are committed here, or else their sender finds another flusher.
-func (w *Writer) Take(ctx context.Context, rows segment.Slice, receiptAfter time.Duration, received Receipt) (Outcome, error) {
+func (w *Writer) Take(ctx context.Context, rows segment.Slice, terms Terms, received Receipt) (Outcome, error) {
 	wr := newWrite(rows)
 	wr.handed = true
 	wr.filled = w.isFilled(wr)
@@ -54,6 +54,10 @@ func (w *Writer) Take(ctx context.Context, rows segment.Slice, receiptAfter time
 	w.mu.Lock()
 	outcome := w.judge()
 	outcome.Declined = outcome.Declined || w.draining
+	if terms.Aimed && !outcome.Declined {
+		outcome.Held = w.missedFlush()
+		outcome.Declined = outcome.Held > 0
+	}
 	if !outcome.Declined {
 		w.add(wr)
 		w.board(wr)
@@ -62,7 +66,7 @@ func (w *Writer) Take(ctx context.Context, rows segment.Slice, receiptAfter time
 	if outcome.Declined {
 		return outcome, nil
 	}
-	if round.Wait(ctx, wr.done, receiptAfter) && !wr.finished() {
+	if round.Wait(ctx, wr.done, terms.ReceiptAfter) && !wr.finished() {
 		received(w.heldFor(wr))
 	}
 	id, err := w.await(ctx, wr)

@@ -8,7 +8,7 @@ import (
 )
 
 type meter struct {
-	flushes, declined, resentBatches, resentWrites, lifted prometheus.Counter
+	flushes, declined, missed, resentBatches, resentWrites, lifted prometheus.Counter
 	// whole times a client's write until it is committed. The others time its steps, on its flusher.
 	whole, held, build, segment, record prometheus.Observer
 }
@@ -43,6 +43,7 @@ func newMeter(w *Writer) meter {
 		record:        steps.WithLabelValues("record"),
 		flushes:       counter("pail_ingest_flushes_total", "Segments in which this node flushed its zone's writes."),
 		declined:      counter("pail_ingest_declined_total", "Hand-overs of this node's writes that a flusher had no room for."),
+		missed:        counter("pail_ingest_missed_flushes_total", "Hand-overs that came just after their flush, and went on to the next flusher."),
 		resentBatches: counter("pail_ingest_resent_batches_total", "Batches sent again on another lane because theirs was stuck or fenced."),
 		lifted:        counter("pail_ingest_dropped_for_lifts_total", "Buffered writes that were dropped, because a deletion was lifted while they were held up."),
 		resentWrites:  counter("pail_ingest_resent_writes_total", "Writes sent to another flusher too because theirs was slow."),

@@ -88,7 +88,9 @@ func (w *Writer) offer() (mayFlush bool) {
 	}
 	wanted := max(usual, late+1)
 	tried, able, reach := 0, 0, wanted
+	choices := 0
 	for to := range crew.inOrder(w.FlushInterval, w.wallClock(time.Now()), w.sender.aims) {
+		choices++
 		if w.unsent.empty() || w.sender.alone() || able >= wanted || tried >= reach {
 			break
 		}
@@ -104,7 +106,7 @@ func (w *Writer) offer() (mayFlush bool) {
 				continue
 			}
 		case !shunned:
-			w.handTo(to)
+			w.handTo(to, choices == 1 && !starved)
 		}
 		tried++
 		if unable := time.Since(shun.unableSince); !shun.unableSince.IsZero() && unable >= step {
@@ -180,8 +182,9 @@ func (w *Writer) keep() Outcome {
 }
 
 // handTo has another ingester commit one batch of the unsent writes. A full batch shows a backlog,
-// which the other senders probably have too. So the next waits for that flusher's word. w.mu must be held.
-func (w *Writer) handTo(to commit.Writer) {
+// which the other senders probably have too. So the next waits for that flusher's word.
+// A small batch for the flusher that is next may come back once, if it arrives just too late. w.mu must be held.
+func (w *Writer) handTo(to commit.Writer, isNext bool) {
 	var b batch
 	limit := w.fullBatch() / 2
 	b.fill(&w.unsent, limit, newTo(to.Node))
@@ -189,8 +192,9 @@ func (w *Writer) handTo(to commit.Writer) {
 		return
 	}
 	w.sender.sent = time.Now()
+	aimed := isNext && b.size < worthAFlush && !slices.ContainsFunc(b.writes, func(wr *write) bool { return wr.missed })
 	w.carry(b, to, func(ctx context.Context, rows segment.Slice, received Receipt) (Outcome, error) {
-		return w.Zone.Hand(ctx, to, rows, w.receiptAfter(), func(held time.Duration) {
+		return w.Zone.Hand(ctx, to, rows, Terms{ReceiptAfter: w.receiptAfter(), Aimed: aimed}, func(held time.Duration) {
 			received(held)
 			w.mu.Lock()
 			defer w.mu.Unlock()

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -99,4 +100,26 @@ func TestASenderGathersWritesOnlyWhileItIsStarved(t *testing.T) {
 			require.Equal(t, gathers, m.untilNextHandOver() > 0)
 		})
 	}
+}
+
+func TestAWriteThatJustMissesItsFlushGoesWithTheNextOne(t *testing.T) {
+	asLastOfTwelve(t, 0, func(t *testing.T, m *member) {
+		const transit, writes = 15 * time.Millisecond, 1500
+		m.zone.size.Store(3)
+		m.zone.transit = transit
+		time.Sleep(2 * time.Second)
+		waits := make([]time.Duration, writes)
+		var writing sync.WaitGroup
+		for i := range waits {
+			writing.Go(func() { waits[i] = m.mustWrite(t) })
+			time.Sleep(7 * time.Millisecond)
+		}
+		writing.Wait()
+		slices.Sort(waits)
+		missed := testutil.ToFloat64(m.meter.missed)
+		t.Logf("a p50 of %s and a p99 of %s; %g came back", waits[writes/2], waits[writes*99/100], missed)
+		require.Less(t, waits[writes*99/100], 2*DefaultInterval/3)
+		require.InDelta(t, 0.07, missed/writes, 0.06)
+		require.Zero(t, testutil.ToFloat64(m.meter.declined))
+	})
 }

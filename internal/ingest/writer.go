@@ -133,6 +133,8 @@ type write struct {
 	large bool
 	// filled means that it must not wait for more to come. See filledBatch.
 	filled bool
+	// missed means that it has come back from a flusher whose flush it had just missed.
+	missed bool
 	// acknowledged means that it is buffered, and its client has been answered.
 	acknowledged bool
 	// lifts is those that were known when it was acknowledged.

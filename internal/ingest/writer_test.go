@@ -215,7 +215,7 @@ func TestASlowFlusherRefusesClientsAndHoldsSendersBackOnlyUntilItHasRoom(t *test
 		_, err = r.Write(t.Context(), sliceOf("new"), true)
 		require.ErrorIs(t, err, errFull)
 
-		outcome, err := r.Take(t.Context(), sliceOf("handed"), ReceiptAfter, func(time.Duration) {})
+		outcome, err := r.Take(t.Context(), sliceOf("handed"), Terms{ReceiptAfter: ReceiptAfter}, func(time.Duration) {})
 		require.NoError(t, err)
 		require.True(t, outcome.Declined)
 
@@ -223,7 +223,7 @@ func TestASlowFlusherRefusesClientsAndHoldsSendersBackOnlyUntilItHasRoom(t *test
 		began := time.Now()
 		require.NoError(t, r.AwaitRoom(t.Context()))
 		require.WithinRange(t, time.Now(), began.Add(time.Second), began.Add(time.Second+50*time.Millisecond))
-		outcome, err = r.Take(t.Context(), sliceOf("handed"), ReceiptAfter, func(time.Duration) {})
+		outcome, err = r.Take(t.Context(), sliceOf("handed"), Terms{ReceiptAfter: ReceiptAfter}, func(time.Duration) {})
 		require.NoError(t, err)
 		require.Contains(t, r.holds(outcome.ID), "handed")
 	})
@@ -235,7 +235,7 @@ func TestWritesThatAreHandedOverTogetherShareAFlush(t *testing.T) {
 		var wg sync.WaitGroup
 		for range 50 {
 			wg.Go(func() {
-				outcome, err := r.Take(t.Context(), sliceOf("late"), ReceiptAfter, func(time.Duration) {})
+				outcome, err := r.Take(t.Context(), sliceOf("late"), Terms{ReceiptAfter: ReceiptAfter}, func(time.Duration) {})
 				require.NoError(t, err)
 				require.False(t, outcome.Declined)
 			})

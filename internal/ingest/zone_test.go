@@ -143,13 +143,13 @@ func (l link) AwaitRoom(ctx context.Context, to commit.Writer) error {
 	return l.call(ctx, to, 0, func(w *Writer) error { return w.AwaitRoom(ctx) })
 }
 
-func (l link) Hand(ctx context.Context, to commit.Writer, rows segment.Slice, receiptAfter time.Duration, received Receipt) (outcome Outcome, err error) {
+func (l link) Hand(ctx context.Context, to commit.Writer, rows segment.Slice, terms Terms, received Receipt) (outcome Outcome, err error) {
 	l.from.zone.handedBytes.Add(int64(rows.EncodedSize()))
 	err = l.call(ctx, to, int(rows.EncodedSize()), func(w *Writer) error {
 		if l.from.handed.Add(1)%3 == 0 {
 			time.Sleep(l.from.zone.transit)
 		}
-		outcome, err = w.Take(ctx, rows, receiptAfter, received)
+		outcome, err = w.Take(ctx, rows, terms, received)
 		return err
 	})
 	return outcome, err

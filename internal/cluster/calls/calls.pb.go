@@ -710,6 +710,7 @@ func (x *GiveBack) GetRows() int64 {
 type HandOver struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
 	ReceiptAfterNanoseconds int64                  `protobuf:"varint,1,opt,name=receipt_after_nanoseconds,json=receiptAfterNanoseconds,proto3" json:"receipt_after_nanoseconds,omitempty"`
+	Aimed                   bool                   `protobuf:"varint,2,opt,name=aimed,proto3" json:"aimed,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -749,6 +750,13 @@ func (x *HandOver) GetReceiptAfterNanoseconds() int64 {
 		return x.ReceiptAfterNanoseconds
 	}
 	return 0
+}
+
+func (x *HandOver) GetAimed() bool {
+	if x != nil {
+		return x.Aimed
+	}
+	return false
 }
 
 // Taken is ingest.Outcome. It answers a HandOver.
@@ -2471,9 +2479,10 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\avouched\x18\x02 \x03(\x06R\avouched\"6\n" +
 	"\bGiveBack\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04rows\x18\x02 \x01(\x03R\x04rows\"F\n" +
+	"\x04rows\x18\x02 \x01(\x03R\x04rows\"\\\n" +
 	"\bHandOver\x12:\n" +
-	"\x19receipt_after_nanoseconds\x18\x01 \x01(\x03R\x17receiptAfterNanoseconds\"\x8a\x02\n" +
+	"\x19receipt_after_nanoseconds\x18\x01 \x01(\x03R\x17receiptAfterNanoseconds\x12\x14\n" +
+	"\x05aimed\x18\x02 \x01(\bR\x05aimed\"\x8a\x02\n" +
 	"\x05Taken\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\bR\areceipt\x12*\n" +
 	"\x06commit\x18\x02 \x01(\v2\x12.pail.calls.CommitR\x06commit\x12)\n" +
