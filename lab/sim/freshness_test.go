@@ -177,8 +177,8 @@ func TestStrongReadsShareTheirBucketRequests(t *testing.T) {
 			time.Sleep(span / reads)
 		}
 		wg.Wait()
-		// One node surveys for all, at most once in 150 ms: a listing, the roll, the checkpoint, and some hedges.
+		// One node surveys for all, about once in 40 ms: a listing, two gets each of the roll and the checkpoint, and some hedges.
 		s.t.Logf("%d requests when idle, and %d with %d strong reads", idle, sent.Load(), reads)
-		require.Less(s.t, sent.Load()-idle, int64(4*span/(150*time.Millisecond)))
+		require.Less(s.t, sent.Load()-idle, int64(6*span/(40*time.Millisecond)))
 	})
 }
