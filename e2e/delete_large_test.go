@@ -81,22 +81,26 @@ func (r rig) textOfBlocks() string {
 		if e.Status == http.StatusNotFound || key == "blocks/0000000000000000/0000000000000000" { // swept, or no block
 			continue
 		}
-		file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)))
-		require.NoError(r.t, err, key)
-		text.Write(data)
-		for _, group := range file.RowGroups() {
-			rows, reader := make([]parquet.Row, 1), group.Rows()
-			for err = nil; !errors.Is(err, io.EOF); {
-				require.NoError(r.t, err, key)
-				_, err = reader.ReadRows(rows)
-				for _, value := range rows[0] {
-					text.Write(value.Bytes())
-				}
-			}
-			require.NoError(r.t, reader.Close())
-		}
+		r.writeValues(&text, key, data)
 	}
 	return text.String()
+}
+
+func (r rig) writeValues(text *strings.Builder, key string, data []byte) {
+	file, err := parquet.OpenFile(bytes.NewReader(data), int64(len(data)))
+	require.NoError(r.t, err, key)
+	text.Write(data)
+	for _, group := range file.RowGroups() {
+		rows, reader := make([]parquet.Row, 1), group.Rows()
+		for err = nil; !errors.Is(err, io.EOF); {
+			require.NoError(r.t, err, key)
+			_, err = reader.ReadRows(rows)
+			for _, value := range rows[0] {
+				text.Write(value.Bytes())
+			}
+		}
+		require.NoError(r.t, reader.Close())
+	}
 }
 
 func TestDeletedRowsStayHiddenThroughKillsAndLeaveTheBucket(t *testing.T) {

@@ -27,6 +27,7 @@ A field is left out if its distinct values take over 16 bytes for each row that 
 ## Why the answers are the same
 
 The fields are what the `json` stage itself returns for the line, so duplicate keys, escapes, nesting and the spelling of numbers need no second implementation. A line on which it fails is marked, and goes the plain way, as does a row that may have a copy.
+One that is no object at all goes without its text, since the stage then fails in just the same way. Otherwise one stack trace would make a query decompress its whole row group.
 
 A parser never replaces a stored label. So a scan hands the fields over as metadata that any stored pair overrides, and the query runs without its parser. That holds only if the query reads labels by name, reads none that ends in `_extracted`, and has only line filters before `json`.
 Any other query parses. So do `json` with parameters, `logfmt`, and any query that may meet a standing deletion. A search returns whole rows, so it uses the fields only to leave out those that fail its filters.

@@ -36,6 +36,9 @@ func drawJSON(random *rand.Rand, wildness, serial int) string {
 		members = append(members, jsonMembers[random.IntN(tame)])
 	}
 	spoiler := "%s"
+	if serial%50 == 7 {
+		spoiler = "at %s"
+	}
 	if random.IntN(100) < wildness {
 		members = append(members, jsonMembers[random.IntN(len(jsonMembers))], jsonMembers[random.IntN(len(jsonMembers))])
 		switch random.IntN(12) {
@@ -154,6 +157,9 @@ func TestAQueryOfFieldsReadsNoLines(t *testing.T) {
 			var lines []line
 			for i := range int64(2000) {
 				text := fmt.Sprintf(`{"status":%d,"id":"%016x%016x"}`, 200+300*(i%2), random.Uint64(), random.Uint64())
+				if i%100 == 0 {
+					text = "a stack trace"
+				}
 				lines = append(lines, line{service("a"), map[string]string{}, epoch + 1 + push*4e9 + i*1e6, text})
 			}
 			s.push("", lines...)

@@ -18,8 +18,8 @@ import (
 // Beside its filters, a row group that a merge has written keeps what the json stage finds in its lines, a column for each field.
 // A metric query then gets the few fields that it reads as if they were metadata, and neither fetches nor parses the lines.
 //
-// They begin with a byte for each row, which says whether it is unparsed: the stage fails on it, or it is too long, or has a name too many.
-// Such rows go the plain way. Then come all the names that the other rows have, each with its column, or with nothing if that was left out.
+// They begin with a byte for each row, its state.
+// Then come all the names that the parsed rows have, each with its column, or with nothing if that was left out.
 // A column is compressed by itself, and has the number of distinct values, their lengths, their bytes, and a code for each row.
 const (
 	maxFields = 128
@@ -31,11 +31,20 @@ const (
 	firstKnownValue = 2
 )
 
+// The states of a row. Only the first has fields, and the others go through the json stage.
+const (
+	parsedRow = iota
+	// unparsedRow is an object that the stage fails on, or that is too long, or has a name too many.
+	unparsedRow
+	// textRow is no object, so the stage gives the same without its line. A stack trace among JSON then costs little.
+	textRow
+)
+
 // fields is the part of those of a row group that a query needs.
 type fields struct {
-	unparsed []byte // by row
-	names    [][]byte
-	stored   [][]byte // by name
+	states []byte // by row
+	names  [][]byte
+	stored [][]byte // by name
 }
 
 func (x *directory) hasFields(rowGroup int) bool {
@@ -51,20 +60,20 @@ func (f *Fetched) HasFields() bool {
 func openFields(stored []byte, rows int, q *Query) (*fields, error) {
 	var found fields
 	r := wire.NewReader(stored)
-	unparsed := r.Bytes()
+	states := r.Bytes()
 	for range r.Count() {
 		name, column := r.Bytes(), r.Bytes()
 		if !q.needsField(string(name)) {
 			continue
 		}
-		if len(column) == 0 {
+		if len(column) == 0 && r.Err() == nil {
 			return nil, nil
 		}
 		found.names = append(found.names, name)
 		found.stored = append(found.stored, column)
 	}
 	var err error
-	if found.unparsed, err = pack.Decompress(nil, unparsed, rows); err == nil && len(found.unparsed) != rows {
+	if found.states, err = pack.Decompress(nil, states, rows); err == nil && len(found.states) != rows {
 		err = wire.ErrMalformed
 	}
 	if err := cmp.Or(r.Done(), err); err != nil {
@@ -110,18 +119,26 @@ func (f *Fetched) readFields(ctx context.Context) error {
 // needsLines may turn true as doubts are found.
 func (f *Fetched) needsLines(r *fetchedRun) bool {
 	return !f.query.TakesFields || r.fields == nil || f.query.LinesBesideFields || len(f.query.Contains)+len(r.doubts) > 0 ||
-		bytes.IndexByte(r.fields.unparsed[r.first:r.end], 1) >= 0
+		bytes.IndexByte(r.fields.states[r.first:r.end], unparsedRow) >= 0
 }
 
 func withoutLines(read []int) []int {
 	return slices.DeleteFunc(slices.Clone(read), func(column int) bool { return column == lineColumn })
 }
 
-// handOverParsed returns those of some rows that it leaves to the plain way: the unparsed, and the doubts.
+// batchColumns leaves out groupColumn, which a bulk does not need.
+func (f *Fetched) batchColumns(withLines bool) []int {
+	if withLines {
+		return f.columns[1:]
+	}
+	return withoutLines(f.columns[1:])
+}
+
+// handOverParsed returns those of some rows that it leaves to the plain way: those without fields, and the doubts.
 func (f Fetched) handOverParsed(d *Decoder, r *fetchedRun, rows []int32, to Receiver) (left []int32, err error) {
 	sure, left := r.withoutDoubts(rows)
 	sure = slices.DeleteFunc(sure, func(row int32) bool {
-		if r.fields.unparsed[row] == 0 {
+		if r.fields.states[row] == parsedRow {
 			return false
 		}
 		left = append(left, row)
@@ -131,11 +148,7 @@ func (f Fetched) handOverParsed(d *Decoder, r *fetchedRun, rows []int32, to Rece
 	if len(sure) == 0 {
 		return left, nil
 	}
-	read := f.columns[1:]
-	if !f.query.LinesBesideFields {
-		read = withoutLines(read)
-	}
-	if err := cmp.Or(d.prepare(read), d.addFields(r.fields)); err != nil {
+	if err := cmp.Or(d.prepare(f.batchColumns(f.query.LinesBesideFields)), d.addFields(r.fields)); err != nil {
 		return nil, err
 	}
 	return left, d.eachKind(f.query, r, d.inWindow(f.query, r, sure), to.Single)

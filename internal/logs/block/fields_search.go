@@ -71,7 +71,7 @@ func (d *Decoder) keepPassingTest(ctx context.Context, test pipeline.FieldTest, 
 				*verdict = passed
 			}
 		}
-		if *verdict == passed || d.fields.unparsed[row] != 0 {
+		if *verdict == passed || d.fields.states[row] != parsedRow {
 			kept = append(kept, row)
 		}
 	}

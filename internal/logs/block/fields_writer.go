@@ -30,9 +30,9 @@ type fieldsWriter struct {
 	names  columns.Interner
 	fields []fieldWriter // by name
 	// last has the numbers of the last line's names, which the next is likely to repeat.
-	last     []int32
-	unparsed []byte // by row
-	plain    []byte
+	last   []int32
+	states []byte // by row
+	plain  []byte
 }
 
 // fieldWriter has the distinct values of one field, and a code for each row up to the last that has it.
@@ -58,7 +58,7 @@ func (f *fieldWriter) add(row int, value string) {
 	f.codes = binary.AppendUvarint(f.codes, code)
 	f.rows++
 	f.count++
-	f.isLeftOut = f.count >= trialValues && len(f.values.Data) > 2*maxFieldBytes*f.count
+	f.isLeftOut = f.count >= trialValues && 2*len(f.values.Data) >= 3*maxFieldBytes*f.count
 }
 
 func (f *fieldWriter) endRows(rows int) {
@@ -76,23 +76,18 @@ func (w *fieldsWriter) encode(ctx context.Context, lines *columns.Strings, share
 	w.names.Reset()
 	w.fields = w.fields[:0]
 	w.last = w.last[:0]
-	w.unparsed = resized(w.unparsed, lines.Len())
-	for row := range w.unparsed {
-		fields, ok, err := w.reader.Fields(ctx, lines.At(row))
-		if err != nil {
+	w.states = resized(w.states, lines.Len())
+	for row := range w.states {
+		var err error
+		if w.states[row], err = w.addLine(ctx, row, lines.At(row)); err != nil {
 			return nil, err
 		}
-		w.unparsed[row] = 1
-		if ok && w.number(fields) {
-			w.unparsed[row] = 0
-			w.addRow(row, fields)
-		}
 	}
-	if bytes.IndexByte(w.unparsed, 0) < 0 {
+	if bytes.IndexByte(w.states, parsedRow) < 0 {
 		return nil, nil
 	}
 	var out wire.Writer
-	out.Bytes(pack.Compress(nil, w.unparsed))
+	out.Bytes(pack.Compress(nil, w.states))
 	out.Count(len(w.fields))
 	for i := range w.fields {
 		f, name := &w.fields[i], w.names.At(i)
@@ -130,12 +125,20 @@ func (w *fieldsWriter) number(fields []pipeline.Label) bool {
 	return true
 }
 
-func (w *fieldsWriter) addRow(row int, fields []pipeline.Label) {
+func (w *fieldsWriter) addLine(ctx context.Context, row int, line []byte) (state byte, err error) {
+	if !pipeline.OpensObject(line) {
+		return textRow, nil
+	}
+	fields, ok, err := w.reader.Fields(ctx, line)
+	if !ok || !w.number(fields) {
+		return unparsedRow, err
+	}
 	for i, l := range fields {
 		if f := &w.fields[w.last[i]]; !f.isLeftOut && l.Value != "" {
 			f.add(row, l.Value)
 		}
 	}
+	return parsedRow, nil
 }
 
 func (w *fieldsWriter) compress(f *fieldWriter, rows int) []byte {

@@ -176,7 +176,7 @@ func (f Fetched) scanRun(ctx context.Context, d *Decoder, r fetchedRun, to Recei
 		rows, err = d.keepPassing(ctx, f.query, &r, rows)
 	}
 	if err == nil && len(rows) > 0 {
-		err = d.prepare(f.columns[1:]) // the first is groupColumn, which a bulk does not need
+		err = d.prepare(f.batchColumns(f.needsLines(&r)))
 	}
 	if err != nil {
 		return err

@@ -68,6 +68,7 @@ type Selection struct {
 	// A row may then be given any time after the last whole second, up to the next.
 	WholeSeconds bool
 	// TakesFields says that a batch may be Parsed. LinesBesideFields says that it must have its lines even then.
+	// Without that, a batch whose lines are no objects may lack them too.
 	TakesFields, LinesBesideFields bool
 	// FieldTests let storage leave out rows that have no copies. They are not set with TakesFields.
 	FieldTests []pipeline.FieldTest

@@ -44,6 +44,9 @@ func WithoutContains(stages []syntax.Stage, texts []string) []syntax.Stage {
 	})
 }
 
+// OpensObject reports false for a line that the json stage fails on just as it does on an empty one.
+func OpensObject(line []byte) bool { return opensWith((&Row{Line: view(line)}).jsonLine(), "{") }
+
 // FieldReader finds the fields of lines, with the parser that queries use.
 type FieldReader struct{ row Row }
 
@@ -57,8 +60,8 @@ func (f *FieldReader) Fields(ctx context.Context, line []byte) (fields []Label, 
 	r.Begin(ctx, labels.EmptyLabels(), nil)
 	r.Reset(0, line, nil)
 	r.err = nil
-	// A longer line could pass the limits on a row, which depend on the query. Leaving other lines out early spares them an error's text.
-	if len(line) >= 2*maxLabels || !opensWith(r.jsonLine(), "{") {
+	// A longer line could pass the limits on a row, which depend on the query.
+	if len(line) >= 2*maxLabels {
 		return nil, false, nil
 	}
 	r.narrow = readsAll
