@@ -277,6 +277,7 @@ func (p *pass) evaluateRule(ctx context.Context, r *Rule, result *Result, at int
 	case at <= p.writtenElsewhere(r.key):
 		if r.Alerting {
 			result.Followers.raiseFloor(at)
+			result.Followers.Rewound = 0 // that has taken the followers past its ancestors' rows too
 		}
 		return nil
 	case r.broken != nil:

@@ -236,6 +236,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [backups-6](backups-6-a-salvage-across-two-lifts.md): a salvage across several lifts brought deleted rows back
 - [blind-1, blind-2](blind-1-a-restart-behind-a-proxy-pages.md): a proxy's 502 was taken for a hidden status, and its hanging up was not
 - [blind-3](blind-3-a-late-alert-at-a-split.md): a late row's alert was lost if it fired only at the time of a split
+- [blind-4](blind-4-a-copy-that-became-an-heir.md): a late row's alert was lost after its rule had moved in two steps
 - [bounds-1](bounds-1-the-bound-paged-falsely.md): after 6 minutes of flapping, rules paged falsely and without a mark
 - [bounds-3](bounds-3-probes-made-outages.md): a node's own slow probes passed for outages
 - [BUC-10](buc-10-a-removed-folder-of-drafts.md): a local store took no writes once its folder of drafts was removed

@@ -41,6 +41,7 @@ func TestBakeriesThatOnceDisagreedAgree(t *testing.T) {
 		"an earlier division took what a move had brought":      {2521},
 		"a relabelled move skipped rows":                        {46, 390},
 		"a copy with a longer offset paged again":               {204},
+		"a copy that became an heir replayed no ancestor":       {91000488},
 		"an heir that took over early replayed nothing before":  {541, 721},
 		"an heir that waits for lines took over too early":      {1560, 1753},
 		"keep_firing_for outlasted a deletion's gap":            {156},
