@@ -158,7 +158,14 @@ func (l *list[T]) goneSince(earlier *list[T]) iter.Seq[*T] {
 				}
 			}
 		}
-		page[T]{items: earlier.inline}.each(ifGone)
+		inline := l.inline // which is in the same order, and mostly the same
+		page[T]{items: earlier.inline}.each(func(v *T) bool {
+			key := (*v).sortKey()
+			for len(inline) > 0 && inline[0].sortKey().compare(key) < 0 {
+				inline = inline[1:]
+			}
+			return len(inline) > 0 && inline[0].sortKey() == key || ifGone(v)
+		})
 	}
 }
 
