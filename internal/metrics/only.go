@@ -20,6 +20,14 @@ func admitted(all series.Spread, only *signal.Filter) series.Spread {
 		if selector = selector.Requiring(required); enough {
 			return all(ctx, selector, work)
 		}
+		if alternatives := only.Alternatives(); selector.LabelsOnly && alternatives != nil { // a listing may meet a series twice
+			for _, matchers := range alternatives {
+				if err := all(ctx, selector.Requiring(matchers), work); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
 		whole := selector.Plain()
 		whole.LabelsOnly = selector.LabelsOnly
 		return all(ctx, whole, func(ctx context.Context, worker int, batch series.Batch) error {

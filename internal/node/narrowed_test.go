@@ -47,11 +47,11 @@ func narrowedReaders() []*reader {
 			sees: func(p pod) bool { return p.team == "web" && p.env == "prod" || p.team == "" && p.env == "dev" },
 		},
 		{
-			name: "a-header-that-asks-for-more", tenants: "acme", match: []string{`{team!="pay"}`}, policy: []string{"acme", `{env="dev"}`, "acme", `{team=~"pay|web", env!~"d.+"}`},
+			name: "a-header-that-asks-for-more", tenants: "acme", match: []string{`{team!="pay"}`, `{team="web", env="prod"}`}, policy: []string{"acme", `{env="dev"}`, "acme", `{team=~"pay|web", env!~"d.+"}`},
 			sees: func(p pod) bool { return p.team != "pay" && (p.env == "dev" || p.team == "web") },
 		},
 		{
-			name: "two-tenants", tenants: "acme|zeta", policy: []string{"acme", `{team="web"}`, "zeta", `{team="pay"}`, "zeta", `{env="dev"}`},
+			name: "two-tenants", tenants: "acme|zeta", policy: []string{"acme", `{team="web"}`, "acme", `{team=~"no|none"}`, "zeta", `{team="pay"}`, "zeta", `{env="dev"}`},
 			sees: func(p pod) bool {
 				return p.tenant == "acme" && p.team == "web" || p.tenant == "zeta" && (p.team == "pay" || p.env == "dev")
 			},

@@ -2,8 +2,10 @@ package signal
 
 import (
 	"context"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -152,8 +154,32 @@ func (n Narrowing) Compile(ctx context.Context) (*Filter, error) {
 				f.unions[i][j] = append(f.unions[i][j], compiled)
 			}
 		}
+		if name, values := valuesOfOneLabel(f.unions[i]); values != nil {
+			joined, err := budget.Matcher(labels.MatchRegexp, name, strings.Join(values, "|"))
+			if err != nil {
+				return nil, err
+			}
+			f.unions[i] = [][]*regex.Matcher{{joined}}
+		}
 	}
 	return f, nil
+}
+
+// valuesOfOneLabel returns the values, as regular expressions, if several selectors only list some of one label. So do those of a person in several teams.
+func valuesOfOneLabel(union [][]*regex.Matcher) (name string, quoted []string) {
+	for _, selector := range union {
+		if len(union) == 1 || len(selector) != 1 || selector[0].Name != union[0][0].Name || selector[0].Only() == nil {
+			return "", nil
+		}
+		name = selector[0].Name
+		for _, value := range selector[0].Only() {
+			if strings.ContainsRune(value, utf8.RuneError) { // which an expression cannot tell from other bytes
+				return "", nil
+			}
+			quoted = append(quoted, regexp.QuoteMeta(value))
+		}
+	}
+	return name, quoted
 }
 
 // Key is that of the Narrowing.
@@ -176,6 +202,20 @@ func (f *Filter) Required() (matchers []*regex.Matcher, enough bool) {
 		}
 	}
 	return matchers, enough
+}
+
+// Alternatives returns selectors of which a row that passes Required must pass one, and need pass no more. It is nil if there are none such.
+func (f *Filter) Alternatives() (selectors [][]*regex.Matcher) {
+	for _, union := range f.unions {
+		if len(union) == 1 {
+			continue
+		}
+		if selectors != nil {
+			return nil
+		}
+		selectors = union
+	}
+	return selectors
 }
 
 // Admits reports whether f takes a row that has these labels.
