@@ -43,6 +43,7 @@ func FuzzFieldsAgreeWithProtowire(f *testing.F) {
 	f.Add([]byte("\x0a\x02hi\x10\x96\x01\x1912345678\x251234\x82\x01\x00"))
 	f.Add([]byte("\x0a\x03hi"))
 	f.Add([]byte("\x02\x00"))
+	f.Add([]byte("\x08\x80\x00\x08\x80\x80\x01\x0a\x81\x00a\x08\x80"))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		fields := Message(b)
 		for fields.Next() {
@@ -52,6 +53,14 @@ func FuzzFieldsAgreeWithProtowire(f *testing.F) {
 				_, _, tag := protowire.ConsumeTag(b)
 				want, _ := protowire.ConsumeBytes(b[tag:])
 				require.Equal(t, want, fields.Bytes())
+			}
+			switch _, _, tag := protowire.ConsumeTag(b); typ {
+			case protowire.VarintType:
+				want, _ := protowire.ConsumeVarint(b[tag:])
+				require.Equal(t, want, fields.Uint())
+			case protowire.Fixed64Type:
+				want, _ := protowire.ConsumeFixed64(b[tag:])
+				require.Equal(t, want, fields.Fixed64())
 			}
 			b = b[n:]
 		}
