@@ -73,3 +73,46 @@ func (k *knownKeys) find(key []byte) *cleanName {
 func (n *cleanName) appendPair(pairs, value []byte) []byte {
 	return append(binary.AppendUvarint(append(pairs, n.encoded...), uint64(len(value))), value...)
 }
+
+// plainPairs is a row's pairs in the order of their names, which all differ.
+type plainPairs []plainPair
+
+type plainPair struct {
+	name  *cleanName
+	value []byte
+}
+
+// insert reports whether the name was new, and there was room. If not, the list is of no more use.
+func (p *plainPairs) insert(pair plainPair) bool {
+	at := len(*p)
+	if at == fewNames {
+		return false
+	}
+	list := append(*p, pair)
+	*p = list
+	for ; at > 0; at-- {
+		before := list[at-1].name
+		if before.head < pair.name.head || before.head == pair.name.head && before.text < pair.name.text {
+			break
+		}
+		if before.hash == pair.name.hash {
+			return false
+		}
+		list[at] = list[at-1]
+	}
+	list[at] = pair
+	return true
+}
+
+// encode appends the pairs, and sets own to what they say of a level. It reports whether any might.
+func (p plainPairs) encode(pairs []byte, own *derive.Stated) (_ []byte, isStated bool) {
+	own.Reset()
+	for _, pair := range p {
+		pairs = pair.name.appendPair(pairs, pair.value)
+		if pair.name.statesLevel {
+			own.Note([]byte(pair.name.text), pair.value)
+			isStated = true
+		}
+	}
+	return pairs, isStated
+}

@@ -1,6 +1,7 @@
 package logs
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -58,4 +59,36 @@ func TestAPushIsDecodedAlikeAfterOneThatFailedMidway(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, want, got)
 	}
+}
+
+func TestThePlainPairsOfAPushAreThoseThatRepairWouldGive(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 4))
+	keys := []string{"", "a", "a.b", "a_b", "é", "level", "detected_level", "severity_number", "one.long.prefix.x", "one.long.prefix.y"}
+	values := []string{"", "warn", "17", "\xc3", strings.Repeat("v", 200)}
+	var quick, slow pushDecoder
+	const rows = 5000
+	plain := 0
+	_, err := group.Build(sourceOf("t", "", nil), func(b *group.Builder) error {
+		quick.builder, slow.builder = b, b
+		for range rows {
+			slow.needRepair = true
+			for range r.IntN(1 << r.IntN(8)) {
+				key, value := []byte(fmt.Sprint("k", r.IntN(9000))), []byte("v")
+				if r.IntN(8) == 0 {
+					key, value = []byte(keys[r.IntN(len(keys))]), []byte(values[r.IntN(len(values))])
+				}
+				quick.addMetadata(key, value)
+				slow.addMetadata(key, value)
+			}
+			if !quick.needRepair {
+				plain++
+			}
+			require.NoError(t, errors.Join(quick.keepApart(), slow.keepApart()))
+			require.Equal(t, string(slow.takePairs()), string(quick.takePairs()))
+			require.Equal(t, fmt.Sprint(slow.labeller.own), fmt.Sprint(quick.labeller.own))
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	require.InDelta(t, 0.7*rows, plain, 0.25*rows)
 }

@@ -25,6 +25,9 @@ type pushDecoder struct {
 	keys                            knownKeys
 	// tooLong says that some were left out of pairs.
 	tooLong bool
+	// plain has the same pairs, unless some need repair.
+	plain      plainPairs
+	needRepair bool
 
 	originals originals
 	// afterStream is their height once the current stream's labels have been read.
@@ -53,6 +56,7 @@ func (d *pushDecoder) release() {
 	}
 	d.builder, d.labeller.builder = nil, nil
 	d.dropPairs()
+	clear(d.plain[:cap(d.plain)]) // they may hold pairs that were outgrown
 	d.originals.lost = ""
 	pushDecoders.Put(d)
 }
@@ -65,10 +69,13 @@ func (d *pushDecoder) addLabel(name, value []byte) {
 }
 
 func (d *pushDecoder) addMetadata(key, value []byte) {
-	if pairs := d.speller.gatherPlain(d.pairs, d.keys.nameOf(key), value); pairs != nil {
+	name := d.keys.nameOf(key)
+	if pairs := d.speller.gatherPlain(d.pairs, name, value); pairs != nil {
 		d.pairs = pairs
+		d.needRepair = d.needRepair || !d.plain.insert(plainPair{name, pairs[len(pairs)-len(value):]})
 		return
 	}
+	d.needRepair = true
 	d.name = group.AppendName(d.name[:0], key)
 	var err error
 	d.pairs, err = d.speller.gather(d.pairs, d.name, value, spellingOf(asSent, key, d.name))
@@ -91,19 +98,21 @@ func (d *pushDecoder) dropPairs() {
 	d.pairs = d.pairs[:0]
 	d.speller.reset()
 	d.tooLong = false
+	d.plain = d.plain[:0]
+	d.needRepair = false
 }
 
-// takePairs returns the gathered pairs in order of name.
+// takePairs returns the gathered pairs in order of name, and tells the labeller of them.
 func (d *pushDecoder) takePairs() []byte {
-	d.list = group.ReadPairs(d.list[:0], d.pairs)
-	if slices.IsSortedFunc(d.list, byName) {
-		d.pairs, d.sorted = d.sorted, d.pairs
-	} else {
+	if d.needRepair {
+		d.list, d.sorted = group.ReadPairs(d.list[:0], d.pairs), d.sorted[:0]
 		slices.SortStableFunc(d.list, byName)
-		d.sorted = d.sorted[:0]
 		for _, p := range d.list {
 			d.sorted = group.AppendValidPair(d.sorted, p.Name, p.Value)
 		}
+		d.labeller.own.Set(d.list)
+	} else {
+		d.sorted, _ = d.plain.encode(d.sorted[:0], &d.labeller.own)
 	}
 	d.sorted = slices.Grow(d.sorted, levelBytes)
 	d.dropPairs()
@@ -139,7 +148,7 @@ func (d *pushDecoder) beginStream() error {
 
 // keepApart renames the gathered pairs whose names clash.
 func (d *pushDecoder) keepApart() (err error) {
-	if !d.tooLong {
+	if d.needRepair && !d.tooLong {
 		d.pairs, err = d.speller.keepApart(d.pairs, d.builder)
 	}
 	if errors.Is(err, group.ErrLongRow) {
@@ -168,6 +177,5 @@ func (d *pushDecoder) addRow(time int64, line []byte) error {
 	if err != nil {
 		return err
 	}
-	d.labeller.own.Set(d.list)
 	return d.labeller.add(&group.Row{Time: uint64(time), Line: line, Pairs: pairs, Originals: originals}, 0)
 }

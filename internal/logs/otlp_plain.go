@@ -38,7 +38,7 @@ type plainReader struct {
 	// givenUp holds until the end of the scope: the record after one that was not plain is seldom plain.
 	givenUp bool
 
-	attributes   []plainAttribute // in the order of their names
+	attributes   plainPairs
 	texts, pairs []byte
 	severities   [32]severity // by number
 }
@@ -48,11 +48,6 @@ type severity struct {
 	number      uint64
 	text, pairs []byte
 	stated      derive.Stated // by them alone
-}
-
-type plainAttribute struct {
-	name  *cleanName
-	value []byte
 }
 
 // enter begins the records of a scope.
@@ -83,16 +78,7 @@ func (p *plainReader) read(message []byte, r *record, own *derive.Stated) (pairs
 	if f.Err() != nil || len(r.traceID) != 0 && len(r.traceID) != 16 || len(r.spanID) != 0 && len(r.spanID) != 8 {
 		return nil, false
 	}
-	own.Reset()
-	pairs = p.pairs[:0]
-	isStated := false
-	for _, a := range p.attributes {
-		pairs = a.name.appendPair(pairs, a.value)
-		if a.name.statesLevel {
-			own.Note([]byte(a.name.text), a.value)
-			isStated = true
-		}
-	}
+	pairs, isStated := p.attributes.encode(p.pairs[:0], own)
 	if isStated {
 		pairs = r.appendSeverity(pairs, own)
 	} else {
@@ -122,7 +108,7 @@ func (p *plainReader) severityOf(r *record, own *derive.Stated) (pairs []byte) {
 
 func (p *plainReader) isEachValid(r *record) bool {
 	return utf8.Valid(r.severityText) && utf8.Valid(r.eventName) &&
-		!slices.ContainsFunc(p.attributes, func(a plainAttribute) bool { return !utf8.Valid(a.value) })
+		!slices.ContainsFunc(p.attributes, func(a plainPair) bool { return !utf8.Valid(a.value) })
 }
 
 // addAttribute reports whether a KeyValue is plain.
@@ -144,7 +130,7 @@ func (p *plainReader) addAttribute(message []byte) bool {
 		return true
 	}
 	name := p.keys.nameOf(key)
-	if name == nil || name.isOfField || len(p.attributes) == fewNames {
+	if name == nil || name.isOfField {
 		return false
 	}
 	if name.clearIn != p.scope {
@@ -153,25 +139,7 @@ func (p *plainReader) addAttribute(message []byte) bool {
 		}
 		name.clearIn = p.scope
 	}
-	return p.insert(plainAttribute{name, text})
-}
-
-// insert reports whether the name was new to the record.
-func (p *plainReader) insert(a plainAttribute) bool {
-	at := len(p.attributes)
-	p.attributes = append(p.attributes, a)
-	for ; at > 0; at-- {
-		before := p.attributes[at-1].name
-		if before.head < a.name.head || before.head == a.name.head && before.text < a.name.text {
-			break
-		}
-		if before.hash == a.name.hash {
-			return false
-		}
-		p.attributes[at] = p.attributes[at-1]
-	}
-	p.attributes[at] = a
-	return true
+	return p.attributes.insert(plainPair{name, text})
 }
 
 // forget lets go of the request's bytes.
