@@ -62,17 +62,18 @@ func (id *ID) key(seed uint64) uint64 { return xxh3.HashSeed(id[:], seed) }
 
 // Spans counts those of some chunks, as far as they can be read. It decompresses nothing.
 func Spans(chunks []signal.Chunk) (spans int) {
-	var head chunk
+	p := packers.Get().(*packer) // for its list of runs
 	for _, c := range chunks {
-		if head.readHead(c.Data) != nil {
-			continue
-		}
-		for i := range head.runs {
-			for stubs := head.runs[i].readStubs(); stubs.next(); {
-				spans++
+		if p.from.readHead(c.Data) == nil {
+			for i := range p.from.runs {
+				for stubs := p.from.runs[i].readStubs(); stubs.next(); {
+					spans++
+				}
 			}
 		}
+		p.from.forget()
 	}
+	packers.Put(p)
 	return spans
 }
 
