@@ -102,6 +102,7 @@ func (c *accessAddCommand) Run(ctx context.Context) (err error) {
 		}
 		added.Expires = time.Now().Add(time.Duration(lasts)).Round(time.Second).UTC()
 	}
+	c.audit(access.SplitTenants(added.Tenants())...)
 	secret := added.Secret
 	if c.Stdin {
 		added.Secret = ""
@@ -132,6 +133,7 @@ func (c *accessAddCommand) confirm(ctx context.Context, client *bucket.Client) e
 // The result is printed first, so that an interruption loses no secret.
 func (f *inspectFlags) changeCredentials(ctx context.Context, needed need, change finder) error {
 	mayRun := true
+	f.audited = true
 	err := f.showWith(ctx, needed, func(ctx context.Context, client *bucket.Client) (printable, error) {
 		result, err := change(ctx, client)
 		if err != nil {
@@ -161,11 +163,22 @@ type accessRemoveCommand struct {
 func (c *accessRemoveCommand) Run(ctx context.Context) error {
 	found := false
 	return c.changeCredentials(ctx, needPolicy, changed(func(p *access.Policy) error {
+		c.audit(tenantsOfAll(p.Credentials, c.Name)...)
 		if found = p.Remove(c.Name) || found; !found {
 			return fmt.Errorf("there is no credential called %s", c.Name)
 		}
 		return nil
 	}))
+}
+
+// tenantsOfAll returns the tenants of the credentials or groups with a name.
+func tenantsOfAll(all []access.Credential, name string) (tenants []string) {
+	for _, c := range all {
+		if c.Name == name {
+			tenants = append(tenants, access.SplitTenants(c.Tenants())...)
+		}
+	}
+	return tenants
 }
 
 type accessOffCommand struct{ inspectFlags }
@@ -189,6 +202,9 @@ type accessLimitCommand struct {
 }
 
 func (c *accessLimitCommand) Run(ctx context.Context) error {
+	if c.audit(); c.Tenant != access.AnyTenant {
+		c.audit(c.Tenant)
+	}
 	return c.showWith(ctx, needNothing, changed(func(p *access.Policy) error {
 		limits := p.Limits[c.Tenant]
 		if c.Rate != nil {

@@ -19,11 +19,14 @@ func (f *inspectFlags) showActivity(ctx context.Context, ask func(context.Contex
 	})
 }
 
-type usageCommand struct{ inspectFlags }
+type usageCommand struct {
+	inspectFlags
+	Month string `placeholder:"YYYY-MM" help:"The month, in UTC. It is otherwise this one."`
+}
 
 func (c *usageCommand) Run(ctx context.Context) error {
 	return c.showActivity(ctx, func(ctx context.Context, i activity.Inspector) (printable, error) {
-		usage, err := i.Usage(ctx)
+		usage, err := i.Usage(ctx, c.Month)
 		return inspect.Usage(usage), err
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"pail/internal/audit"
 	"pail/internal/backup"
 	"pail/internal/node"
 	"pail/internal/store/bucket"
@@ -48,18 +49,29 @@ type restoreCommand struct {
 
 func (c *restoreCommand) Run(ctx context.Context) error {
 	opt := backup.RestoreOptions{At: c.At, KeepCredentials: c.KeepCredentials, Random: random, Progress: newProgress()}
-	return c.copy(ctx, c.From, c.Bucket, func(ctx context.Context, from connection, to *bucket.Client) (printable, error) {
+	return c.copy(ctx, c.From, c.Bucket, func(ctx context.Context, from connection, to *bucket.Client) (restored printable, err error) {
 		if c.Salvage {
 			fmt.Fprintln(os.Stderr, "pail: reading every object of the source, before any is copied")
-			return backup.Salvage(ctx, from.client, to, node.Signals, opt)
+			restored, err = backup.Salvage(ctx, from.client, to, node.Signals, opt)
+		} else {
+			restored, err = backup.Restore(ctx, from.client, to, opt)
 		}
-		return backup.Restore(ctx, from.client, to, opt)
+		if err != nil {
+			return nil, err
+		}
+		// This event follows its change, since the target had to be empty.
+		if change, err := audit.Begin(ctx, to, c.event); err == nil {
+			endChange(ctx, change, nil)
+		} else {
+			fmt.Fprintln(os.Stderr, "pail: warning: the new store has no record of this restore:", errors.Unwrap(err))
+		}
+		return restored, nil
 	})
 }
 
 // copy opens two buckets, and prints what do returns.
 func (f *inspectFlags) copy(ctx context.Context, fromURL, toURL string, do func(ctx context.Context, from connection, to *bucket.Client) (printable, error)) error {
-	source, target := &bucketFlag{fromURL}, &bucketFlag{toURL}
+	source, target := &bucketFlag{Bucket: fromURL}, &bucketFlag{Bucket: toURL}
 	return source.connect(ctx, func(ctx context.Context, from connection) error {
 		err := target.connect(ctx, func(ctx context.Context, to connection) error {
 			result, err := do(ctx, from, to.client)

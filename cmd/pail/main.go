@@ -31,7 +31,8 @@ type commands struct {
 	Backup    backupCommand    `cmd:"" help:"Copy a live store to another bucket, and only what the last backup there lacks."`
 	Restore   restoreCommand   `cmd:"" help:"Make a new store from a backup. With --salvage, make it from a torn copy or a damaged store."`
 	Status    statusCommand    `cmd:"" help:"Show zones, lanes, shards, backlog, blocks and the month's bill."`
-	Usage     usageCommand     `cmd:"" help:"Show what each tenant and service has lately written, read and been refused."`
+	Usage     usageCommand     `cmd:"" help:"Show what each tenant and service has written, read and been refused in a month."`
+	Audit     auditCommand     `cmd:"" help:"List who has changed rules, access, retention or rows. With --queries, list who has asked what."`
 	Queries   queriesCommand   `cmd:"" help:"List or stop the queries that are running on any node."`
 	Retention retentionCommand `cmd:"" help:"Show or set how long rows are kept."`
 	Delete    deleteCommand    `cmd:"" help:"Count the series, lines, traces or whole tenant that a deletion would remove. With --apply, remove them."`

@@ -71,6 +71,7 @@ type groupAddCommand struct {
 
 func (c *groupAddCommand) Run(ctx context.Context) error {
 	group := c.credential(c.Name)
+	c.audit(access.SplitTenants(group.Tenants())...)
 	return c.changeCredentials(ctx, needPolicy, changed(func(p *access.Policy) error { return p.AddGroup(group) }))
 }
 
@@ -82,6 +83,7 @@ type groupRemoveCommand struct {
 func (c *groupRemoveCommand) Run(ctx context.Context) error {
 	found := false
 	return c.changeCredentials(ctx, needPolicy, changed(func(p *access.Policy) error {
+		c.audit(tenantsOfAll(p.Groups, c.Name)...)
 		if found = p.RemoveGroup(c.Name) || found; !found {
 			return fmt.Errorf("there is no group called %s", c.Name)
 		}

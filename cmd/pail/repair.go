@@ -23,6 +23,7 @@ type repairCommand struct {
 func (c *repairCommand) Run(ctx context.Context) error {
 	var plan *repair.Plan
 	var failure error
+	c.audit()
 	err := c.showWith(ctx, needRepair, func(ctx context.Context, client *bucket.Client) (printable, error) {
 		plan, failure = repair.Run(ctx, client, repair.Options{
 			Apply: c.Apply, Signals: node.Signals, Random: random, Taking: warnOfLosses, Patience: repair.DefaultPatience,
@@ -35,6 +36,7 @@ func (c *repairCommand) Run(ctx context.Context) error {
 		if len(plan.Steps) == 0 {
 			return plan, failure
 		}
+		c.failure = failure
 		return plan, nil // what was given up is shown even if the rest failed
 	})
 	switch {

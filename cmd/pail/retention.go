@@ -31,6 +31,7 @@ type retentionCommand struct {
 }
 
 func (c *retentionCommand) Run(ctx context.Context) error {
+	c.audit()
 	if c.AcceptClock {
 		if c.Keep != "" || c.Tenant != nil || c.Signal != nil || c.Match != nil {
 			return errors.New("--accept-clock is for the whole store: give it no retention, tenant, signal or selector")
@@ -45,6 +46,7 @@ func (c *retentionCommand) Run(ctx context.Context) error {
 		if err := access.CheckName("tenant", tenant); err != nil {
 			return fmt.Errorf("--tenant: %w", err)
 		}
+		c.audit(tenant)
 	}
 	var match string
 	if c.Match != nil {

@@ -34,6 +34,7 @@ func (f *libraryFlags) open(ctx context.Context, use func(context.Context, *buck
 	if err := access.CheckName("--tenant", f.Tenant); err != nil {
 		return err
 	}
+	f.audit(f.Tenant)
 	return f.bucketFlag.open(ctx, needStore, func(ctx context.Context, client *bucket.Client) error {
 		library := rules.NewLibrary(ctx, client, random)
 		library.Behind = func(ctx context.Context) (time.Duration, bool) { return inspect.ClockBehindStore(ctx, client) }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"pail/internal/access"
+	"pail/internal/audit"
 	"pail/internal/base/wire"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -18,6 +19,12 @@ import (
 // bucketFlag is shared by the commands that open the bucket.
 type bucketFlag struct {
 	Bucket string `required:"" placeholder:"URL" help:"s3://name/prefix, with ?endpoint=http://host:port for other S3 servers, or gs://name/prefix, azblob://container/prefix?account=NAME or file:///dir."`
+
+	// event describes the command, and is stored if that is audited and writes anything.
+	event   audit.Event
+	audited bool
+	// failure is the outcome of a command that prints its result though it has failed.
+	failure error
 }
 
 // need is what a command must find at the bucket's URL.
@@ -50,6 +57,9 @@ func (f *bucketFlag) enter(ctx context.Context, to connection, needed need, use 
 	}
 	if err := f.check(ctx, client, needed); err != nil {
 		return err
+	}
+	if f.audited && client == to.client {
+		return f.useAudited(ctx, to, use)
 	}
 	return use(ctx, client)
 }

@@ -32,6 +32,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "One write in a hundred takes over {{ $value | humanizeDuration }}."
+      - alert: PailSeriesNearLimit
+        expr: max by (tenant) (pail_tenant_series{job="pail"} / pail_tenant_series_limit{job="pail"}) > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Tenant {{ $labels.tenant }} uses {{ $value | humanizePercentage }} of its series limit."
+      - alert: PailRateNearLimit
+        expr: sum by (tenant) (rate(pail_tenant_rate_used_seconds_total{job="pail"}[5m])) > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Tenant {{ $labels.tenant }} uses {{ $value | humanizePercentage }} of its rate limit."
       - alert: PailSeriesRefused
         expr: sum by (tenant) (rate(pail_tenant_refused_rows_total{job="pail", limit="series"}[15m])) > 0
         for: 5m

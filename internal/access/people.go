@@ -90,6 +90,14 @@ func callerIn(person Person, groups []Credential) *Caller {
 	return &Caller{Credential: c, Header: []string{c.Tenants()}, Subject: person.Subject, matchByTenant: matchesOf(groups)}
 }
 
+// Title names a caller so that a person cannot pass for a credential.
+func (c *Caller) Title() string {
+	if c.Subject != "" {
+		return "person:" + c.Name
+	}
+	return "credential:" + c.Name
+}
+
 // For returns the caller of a request that needs one of the named rights. A person then has only the tenants of the groups that give it.
 func (c *Caller) For(need Rights) *Caller {
 	if limited := c.byNeed[need]; limited != nil {

@@ -1,8 +1,8 @@
 // Package activity knows what tenants are doing: which queries are running, and what each tenant
-// and service has lately used and been refused.
+// and service has used and been refused in each month.
 //
-// Every node keeps a Book of the requests that clients sent to it, in bounded memory and nowhere else.
-// An Inspector adds up the books of a cluster, and sees only the tenants that it is for.
+// Every node keeps a Book of the requests that clients sent to it, in bounded memory, and stores it now and then.
+// An Inspector adds up the books of a cluster and those that are stored, and sees only the tenants that it is for.
 package activity
 
 import (
@@ -12,7 +12,9 @@ import (
 	"sync"
 	"time"
 
+	"pail/internal/audit"
 	"pail/internal/cluster/calls"
+	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
 )
 
@@ -22,6 +24,11 @@ type Book struct {
 	Log  *slog.Logger
 	// Slow, unless it is zero, is how long a query must take to be logged.
 	Slow time.Duration
+	// Client and Queries are needed only to store anything.
+	Client  *bucket.Client
+	Queries *audit.Buffer
+	// Series, unless it is nil, returns those of the tenants whose count this node keeps.
+	Series func() []Series
 
 	mu      sync.Mutex
 	begun   uint64              // queries
@@ -30,13 +37,20 @@ type Book struct {
 	usage ledger
 }
 
+// Series is how many active ones a tenant has, and may have.
+type Series struct {
+	Tenant        string
+	Active, Limit int64
+}
+
 // Answer serves another node's Inspector.
 func (b *Book) Answer(inquiry *calls.Inquiry) *calls.Activity {
 	switch wanted := inquiry.Wanted.(type) {
 	case *calls.Inquiry_Stop:
 		return b.stop(inquiry, wanted.Stop)
 	case *calls.Inquiry_UsageSince:
-		return &calls.Activity{Usage: b.usage.since(inquiry, time.Unix(wanted.UsageSince, 0))}
+		b.noteSeries()
+		return &calls.Activity{Usage: b.usage.of(inquiry, time.Unix(wanted.UsageSince, 0))}
 	}
 	return b.list(inquiry)
 }

@@ -14,9 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"pail/internal/audit"
 	"pail/internal/base/refusal"
 	"pail/internal/cluster/calls"
 	"pail/internal/signal"
+	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 )
@@ -24,16 +26,18 @@ import (
 // fleet is the books of some nodes. A nil one never answers.
 type fleet []*Book
 
-func newFleet(nodes int) (f fleet) {
+func newFleet(t *testing.T, nodes int) (f fleet) {
+	client := bucket.NewClient(bucket.NewMemory(), bucket.ClientOptions{})
+	t.Cleanup(client.Close)
 	for i := range nodes {
-		f = append(f, &Book{Self: commit.Writer{Node: commit.NodeID(i)}})
+		f = append(f, &Book{Self: commit.Writer{Node: commit.NodeID(i)}, Client: client, Queries: audit.NewBuffer()})
 	}
 	return f
 }
 
 // inspector returns the operator's if there are no tenants.
 func (f fleet) inspector(tenants ...string) Inspector {
-	i := Inspector{Tenants: tenants, operator: tenants == nil}
+	i := Inspector{Client: f[0].Client, Tenants: tenants, operator: tenants == nil}
 	for node := range f {
 		i.Members = append(i.Members, catalog.Member{Writer: commit.Writer{Node: commit.NodeID(node), Addr: fmt.Sprint("node", node)}})
 	}
@@ -77,7 +81,7 @@ func listed(t *testing.T, i Inspector) (all Queries, texts []string) {
 
 func TestAQueryIsSeenAndStoppedOnlyByWhoeverHasAllItsTenants(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := append(newFleet(2), nil)
+		f := append(newFleet(t, 2), nil)
 		ofBoth := begin(t.Context(), f[1], "both", "apple", "birch")
 		begin(t.Context(), f[0], "apple's \xff", "apple")
 		begin(t.Context(), f[1], "birch's", "birch")
@@ -104,7 +108,7 @@ func TestAQueryIsSeenAndStoppedOnlyByWhoeverHasAllItsTenants(t *testing.T) {
 
 func TestAListingIsBoundedAndPaidFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFleet(2)
+		f := newFleet(t, 2)
 		for i := range 3 * maxListed {
 			begin(t.Context(), f[i%2], fmt.Sprint(i, strings.Repeat(" é", maxTextBytes)), "apple")
 		}
@@ -145,32 +149,15 @@ func linesOf(service string, rows int) signal.Write {
 }
 
 func usageOf(t *testing.T, i Inspector) []*calls.TenantUsage {
-	usage, err := i.Usage(t.Context())
+	usage, err := i.Usage(t.Context(), "")
 	require.NoError(t, err)
 	require.Empty(t, usage.Silent)
 	return usage.Tenants
 }
 
-func TestUsageCoversTwoPeriodsOnEveryNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFleet(2)
-		f[0].Wrote("apple", linesOf("shop", 1), nil)
-		time.Sleep(periodLength)
-		f[0].Wrote("apple", linesOf("shop", 10), nil)
-		f[1].Wrote("apple", linesOf("shop", 100), nil)
-		f[1].Wrote("apple", linesOf("shop", 7), context.Canceled)
-		usage := usageOf(t, f.inspector("apple"))[0]
-		assert.Equal(t, []int64{111, 111, 0}, []int64{usage.Rows, usage.Services[0].Rows, usage.RefusedRows})
-		time.Sleep(periodLength)
-		assert.EqualValues(t, 110, usageOf(t, f.inspector("apple"))[0].Rows)
-		time.Sleep(periodLength)
-		assert.Empty(t, usageOf(t, f.inspector()))
-	})
-}
-
 func TestAFloodOfNamesIsCountedInBoundedRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFleet(1)
+		f := newFleet(t, 1)
 		for i := range maxServices {
 			f[0].Wrote("flood", linesOf(fmt.Sprint("\xff", i), 1), nil)
 		}

@@ -12,12 +12,15 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/base/wire"
 	"pail/internal/cluster"
 	"pail/internal/cluster/calls"
 	"pail/internal/cluster/peer"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
 )
 
 const (
@@ -26,6 +29,9 @@ const (
 	// A call takes about callBytes while it waits, and an answer answerCost times its encoding until the reply is sent.
 	callBytes  = 32 << 10
 	answerCost = 10
+	// serviceBytes is about what one service takes in a sum and its reply.
+	serviceBytes = 512
+	readsAtOnce  = 16
 )
 
 // ErrNotRunning is all that is said of another tenant's query too.
@@ -33,6 +39,7 @@ var ErrNotRunning = errors.New("no query with that id is running")
 
 // Inspector asks the books of a cluster.
 type Inspector struct {
+	Client  *bucket.Client
 	Members []catalog.Member
 	Ask     func(context.Context, catalog.Member, *calls.Inquiry) (*calls.Activity, error)
 	// Tenants are the only ones that it sees, unless it is an operator's.
@@ -57,12 +64,18 @@ func OfOperator(life context.Context, client *bucket.Client) (Inspector, error) 
 	ask := func(ctx context.Context, m catalog.Member, inquiry *calls.Inquiry) (*calls.Activity, error) {
 		return cluster.InquireOver(ctx, transport, m, inquiry)
 	}
-	return Inspector{Members: roster.Members, Ask: ask, operator: true}, err
+	return Inspector{Client: client, Members: roster.Members, Ask: ask, operator: true}, err
+}
+
+// answers is those of some nodes, joined.
+type answers struct {
+	*calls.Activity
+	answered []commit.NodeID
 }
 
 // askAll returns the answers joined, and the addresses of the members that gave none.
-func (i Inspector) askAll(ctx context.Context, inquiry *calls.Inquiry) (all *calls.Activity, silent []string, err error) {
-	all = new(calls.Activity)
+func (i Inspector) askAll(ctx context.Context, inquiry *calls.Inquiry) (all answers, silent []string, err error) {
+	all.Activity = new(calls.Activity)
 	if err := i.pay(callBytes * len(i.Members)); err != nil {
 		return all, nil, err
 	}
@@ -79,6 +92,7 @@ func (i Inspector) askAll(ctx context.Context, inquiry *calls.Inquiry) (all *cal
 			silent = append(silent, m.Addr)
 			return nil
 		}
+		all.answered = append(all.answered, m.Node)
 		all.Queries = append(all.Queries, answer.Queries...)
 		all.Unlisted += answer.Unlisted
 		all.Usage = append(all.Usage, answer.Usage...)
@@ -129,17 +143,68 @@ func (i Inspector) Stop(ctx context.Context, id string) (Queries, error) {
 	return Queries{Queries: stopped.Queries}, nil
 }
 
-// Usage is what the running nodes have counted from some time on.
+// Usage is that of one month.
 type Usage struct {
 	Since   time.Time            `json:"since"`
 	Tenants []*calls.TenantUsage `json:"tenants"`
-	// Silent are the nodes that did not answer.
+	// Silent are the nodes that did not answer. Only what they have stored is counted.
 	Silent []string `json:"silent_nodes,omitempty"`
+	// Damaged has the keys of the objects whose counts are missing.
+	Damaged []string `json:"damaged,omitempty"`
 }
 
-// Usage adds up the present period and the one before.
-func (i Inspector) Usage(ctx context.Context) (Usage, error) {
-	since := time.Now().Truncate(periodLength).Add(-periodLength).UTC()
-	all, silent, err := i.askAll(ctx, &calls.Inquiry{Wanted: &calls.Inquiry_UsageSince{UsageSince: since.Unix()}})
-	return Usage{since, addUp(all.Usage), silent}, err
+// Usage adds up a month, which is this one if it is empty. A node's answer takes the place of what it has stored.
+func (i Inspector) Usage(ctx context.Context, month string) (Usage, error) {
+	since, err := time.Parse(MonthLayout, cmp.Or(month, time.Now().UTC().Format(MonthLayout)))
+	if err != nil {
+		return Usage{}, refusal.Invalid.Errorf("the month is %.50q: give one such as 2027-01", month)
+	}
+	inquiry := &calls.Inquiry{Wanted: &calls.Inquiry_UsageSince{UsageSince: since.Unix()}}
+	all, silent, err := i.askAll(ctx, inquiry)
+	if err != nil {
+		return Usage{}, err
+	}
+	sums := totals{}
+	for _, part := range all.Usage {
+		sums.add(part)
+	}
+	damaged, err := i.addStored(ctx, sums, inquiry, all.answered)
+	return Usage{since, sums.sorted(), silent, damaged}, err
+}
+
+// addStored adds the objects of the nodes that have not answered.
+func (i Inspector) addStored(ctx context.Context, sums totals, inquiry *calls.Inquiry, answered []commit.NodeID) (damaged []string, err error) {
+	month := time.Unix(inquiry.GetUsageSince(), 0).UTC()
+	entries, err := i.Client.ListTwice(ctx, monthFolder(month))
+	if err != nil {
+		return nil, fmt.Errorf("list the stored usage: %w", err)
+	}
+	counted := map[string]bool{}
+	for _, node := range answered {
+		counted[usageKey(month, node)] = true
+	}
+	entries = slices.DeleteFunc(entries, func(e bucket.Entry) bool { return counted[e.Key] })
+	var mu sync.Mutex
+	err = round.Each(ctx, entries, readsAtOnce, func(ctx context.Context, e bucket.Entry) error {
+		object, err := i.Client.GetSound(ctx, e.Key, bucket.GetOptions{}, wire.Sealed)
+		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+			return fmt.Errorf("read the stored usage: %w", err)
+		}
+		mu.Lock() // so only one is held decoded
+		defer mu.Unlock()
+		stored, damage := decodeUsage(object.Data)
+		if damage != nil {
+			damaged = append(damaged, e.Key)
+			return nil
+		}
+		grown := 0
+		for _, part := range stored.Usage {
+			if covers(inquiry, part.Tenant) {
+				grown += sums.add(part)
+			}
+		}
+		return i.pay(grown * serviceBytes)
+	})
+	slices.Sort(damaged)
+	return damaged, err
 }

@@ -37,23 +37,23 @@ type running struct {
 	mu    sync.Mutex
 	payer string
 	task  *sched.Task
-	// earlier is the CPU of the tasks before this one.
-	earlier time.Duration
+	// earlier is the cost of the tasks before this one.
+	earlier sched.Usage
 }
 
 // Admitted implements signal.Watcher.
 func (r *running) Admitted(payer string, task *sched.Task) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.earlier += r.task.Usage().CPU
+	r.earlier = r.earlier.Plus(r.task.Usage())
 	r.payer = payer
 	r.task = task
 }
 
-func (r *running) cost() (payer string, cpu time.Duration) {
+func (r *running) cost() (payer string, spent sched.Usage) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return cmp.Or(r.query.RulesOf, r.payer, r.query.Tenant), r.earlier + r.task.Usage().CPU
+	return cmp.Or(r.query.RulesOf, r.payer, r.query.Tenant), r.earlier.Plus(r.task.Usage())
 }
 
 // Track calls read and counts it. If a client has asked for q, it is also listed meanwhile, can be stopped, and is logged if it is slow.
@@ -70,8 +70,11 @@ func (b *Book) Track(ctx context.Context, q signal.Query, read func(context.Cont
 	if err != nil && errors.Is(context.Cause(ctx), errStopped) {
 		err = errStopped
 	}
-	payer, cpu := r.cost()
-	b.usage.accountOf(payer, q.Kind).read(cpu, err)
+	payer, spent := r.cost()
+	b.usage.accountOf(payer, q.Kind).read(spent, err)
+	if q.Asked != nil {
+		q.Asked.Spend(spent)
+	}
 	if q.Asked != nil && b.Slow > 0 && time.Since(r.began) >= b.Slow {
 		b.logSlow(b.describe(r), err)
 	}
@@ -132,11 +135,11 @@ func (b *Book) stop(inquiry *calls.Inquiry, id string) *calls.Activity {
 func (b *Book) idOf(r *running) string { return fmt.Sprintf("%s-%d", b.Self.Node, r.number) }
 
 func (b *Book) describe(r *running) *calls.RunningQuery {
-	_, cpu := r.cost()
+	_, spent := r.cost()
 	asked := r.query.Asked
 	return &calls.RunningQuery{
 		Id: b.idOf(r), Node: b.Self.Addr, Tenant: strings.Join(r.query.Tenants(), access.Separator),
-		Seconds: time.Since(r.began).Round(time.Millisecond).Seconds(), CpuSeconds: cpu.Round(time.Millisecond).Seconds(),
+		Seconds: time.Since(r.began).Round(time.Millisecond).Seconds(), CpuSeconds: spent.CPU.Round(time.Millisecond).Seconds(),
 		Path: excerpt(asked.Path, maxTextBytes), Query: excerpt(asked.Text, maxTextBytes),
 		Start: excerpt(asked.Start, maxTimeBytes), End: excerpt(asked.End, maxTimeBytes), Step: excerpt(asked.Step, maxTimeBytes),
 	}

@@ -7,18 +7,20 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"pail/internal/base/refusal"
 	"pail/internal/cluster/calls"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
 const (
-	// A node counts in the present period and the one before. They begin by the clock, so all nodes have the same.
-	periodLength = 10 * time.Minute
+	// MonthLayout is how a month is written. A node counts by those of its clock, in UTC.
+	MonthLayout = "2006-01"
 	// Clients choose the names, so these bound a period. One tenant cannot take all the room for services.
 	maxAccounts        = 5000
 	maxServices        = 20_000
@@ -29,16 +31,45 @@ const (
 
 type accountKey struct{ tenant, signal string }
 
-// ledger has the usage of the last two periods.
+// ledger has the usage of every month in which the process has counted anything. None is dropped, since the clock may come back to it.
 type ledger struct {
-	mu                sync.Mutex
-	previous, current *period
+	mu      sync.Mutex
+	periods []*period
 }
 
+// period is one month.
 type period struct {
-	began    time.Time
-	accounts map[accountKey]*account
-	room     room
+	began, ends time.Time
+	accounts    map[accountKey]*account
+	room        room
+	// changed says that the stored object lacks some counts.
+	changed atomic.Bool
+
+	storing sync.Mutex
+	etag    string // of the stored object
+}
+
+func monthOf(t time.Time) time.Time {
+	year, month, _ := t.UTC().Date()
+	return time.Date(year, month, 1, 0, 0, 0, 0, time.UTC)
+}
+
+// periodAt needs the lock.
+func (l *ledger) periodAt(now time.Time) *period {
+	for _, p := range slices.Backward(l.periods) {
+		if !now.Before(p.began) && now.Before(p.ends) {
+			return p
+		}
+	}
+	p := &period{began: monthOf(now), ends: monthOf(now).AddDate(0, 1, 0), accounts: map[accountKey]*account{}}
+	l.periods = append(l.periods, p)
+	return p
+}
+
+func (l *ledger) all() []*period {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.periods)
 }
 
 // room counts the services that some accounts have named.
@@ -67,6 +98,7 @@ type account struct {
 	usage    *calls.TenantUsage
 	services map[string]*calls.ServiceUsage // those of usage
 	room     *room
+	changed  *atomic.Bool // of its period
 }
 
 func newAccount(key accountKey, r *room) *account {
@@ -77,11 +109,7 @@ func newAccount(key accountKey, r *room) *account {
 func (l *ledger) accountOf(tenant string, kind signal.Kind) *account {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if began := time.Now().Truncate(periodLength); l.current == nil || !l.current.began.Equal(began) {
-		l.previous = l.current
-		l.current = &period{began: began, accounts: map[accountKey]*account{}}
-	}
-	p := l.current
+	p := l.periodAt(time.Now())
 	key := accountKey{tenant, kind.String()}
 	a := p.accounts[key]
 	if a == nil && len(p.accounts) >= maxAccounts {
@@ -91,17 +119,18 @@ func (l *ledger) accountOf(tenant string, kind signal.Kind) *account {
 	if a == nil {
 		key.tenant = strings.Clone(key.tenant) // it may be part of a long header
 		a = newAccount(key, &p.room)
+		a.changed = &p.changed
 		p.accounts[key] = a
 	}
 	return a
 }
 
-// since returns copies of the accounts that an inquiry covers, in the periods from some time on.
-func (l *ledger) since(inquiry *calls.Inquiry, first time.Time) (usage []*calls.TenantUsage) {
+// of returns copies of the accounts that an inquiry covers, in the month that begins at some time.
+func (l *ledger) of(inquiry *calls.Inquiry, month time.Time) (usage []*calls.TenantUsage) {
 	var chosen []*account
 	l.mu.Lock()
-	for _, p := range []*period{l.previous, l.current} {
-		if p == nil || p.began.Before(first) {
+	for _, p := range l.periods {
+		if !p.began.Equal(month) {
 			continue
 		}
 		for key, a := range p.accounts {
@@ -127,6 +156,7 @@ func (b *Book) Wrote(tenant string, w signal.Write, err error) {
 	a := b.usage.accountOf(tenant, w.Kind)
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.changed.Store(true)
 	a.usage.RefusedRows += int64(w.Rejected)
 	if err != nil {
 		a.usage.RefusedWrites[reasonOf(err)]++
@@ -160,14 +190,39 @@ func (a *account) addService(name string, rows, refused int64) {
 	s.RefusedRows += refused
 }
 
-func (a *account) read(cpu time.Duration, err error) {
+func (a *account) read(spent sched.Usage, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.changed.Store(true)
 	a.usage.Queries++
-	a.usage.QueryCpuSeconds += cpu.Seconds()
+	a.usage.QueryCpuSeconds += spent.CPU.Seconds()
+	a.usage.QueryBlockBytes += spent.BlockBytes
 	if err != nil && !errors.Is(err, context.Canceled) {
 		a.usage.RefusedQueries[reasonOf(err)]++
 	}
+}
+
+// noteSeries looks at the tenants' active series. Those stay for at least ten minutes, so no peak falls between two calls.
+func (b *Book) noteSeries() {
+	if b.Series == nil {
+		return
+	}
+	for _, s := range b.Series() {
+		a := b.usage.accountOf(s.Tenant, signal.Metrics)
+		a.mu.Lock()
+		if a.raisePeak(s.Active, s.Limit) {
+			a.changed.Store(true)
+		}
+		a.mu.Unlock()
+	}
+}
+
+func (a *account) raisePeak(active, limit int64) bool {
+	if cmp.Or(cmp.Compare(active, a.usage.PeakSeries), cmp.Compare(limit, a.usage.SeriesLimit)) <= 0 {
+		return false
+	}
+	a.usage.PeakSeries, a.usage.SeriesLimit = active, limit
+	return true
 }
 
 func reasonOf(err error) string {
@@ -192,16 +247,22 @@ func reasonOf(err error) string {
 	return "error"
 }
 
-// addUp joins the parts of each tenant and signal. Those with the most bytes come first, as do their services with the most rows.
-func addUp(parts []*calls.TenantUsage) []*calls.TenantUsage {
-	sums := map[accountKey]*account{}
-	for _, part := range parts {
-		key := accountKey{part.Tenant, part.Signal}
-		if sums[key] == nil {
-			sums[key] = newAccount(key, nil)
-		}
-		sums[key].join(part)
+// totals joins the parts of each tenant and signal.
+type totals map[accountKey]*account
+
+// add returns how many services are new.
+func (sums totals) add(part *calls.TenantUsage) int {
+	key := accountKey{part.Tenant, part.Signal}
+	if sums[key] == nil {
+		sums[key] = newAccount(key, nil)
 	}
+	before := len(sums[key].services)
+	sums[key].join(part)
+	return len(sums[key].services) - before
+}
+
+// sorted has those with the most bytes first, as it has their services with the most rows.
+func (sums totals) sorted() []*calls.TenantUsage {
 	all := make([]*calls.TenantUsage, 0, len(sums))
 	for _, a := range sums {
 		slices.SortFunc(a.usage.Services, func(x, y *calls.ServiceUsage) int {
@@ -221,6 +282,8 @@ func (a *account) join(part *calls.TenantUsage) {
 	a.usage.RefusedRows += part.RefusedRows
 	a.usage.Queries += part.Queries
 	a.usage.QueryCpuSeconds += part.QueryCpuSeconds
+	a.usage.QueryBlockBytes += part.QueryBlockBytes
+	a.raisePeak(part.PeakSeries, part.SeriesLimit)
 	for reason, count := range part.RefusedWrites {
 		a.usage.RefusedWrites[reason] += count
 	}

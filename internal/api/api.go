@@ -75,6 +75,8 @@ type Server struct {
 	Delegator Delegator
 	// Wrote, unless it is nil, is told how each write has ended. The tenant is empty if the write had no valid one.
 	Wrote func(tenant string, w signal.Write, err error)
+	// Auditor, unless it is nil, is told of each query and each change.
+	Auditor Auditor
 	// Collectors are the metrics that the protocols have added.
 	Collectors []prometheus.Collector
 

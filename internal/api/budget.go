@@ -10,6 +10,7 @@ import (
 
 	"pail/internal/base/refusal"
 	"pail/internal/sched"
+	"pail/internal/signal"
 )
 
 const (
@@ -57,6 +58,7 @@ type form struct {
 	io.ReadCloser
 	reply http.ResponseWriter
 	account
+	asked *signal.Asked // once the request is known to be a query
 }
 
 func (f *form) Read(p []byte) (int, error) {

@@ -65,11 +65,19 @@ func (s *Server) QueryAcross(r *http.Request, kind signal.Kind) (q signal.Query,
 
 // askedIn knows each protocol's name for its query. Jaeger's has none, but only parameters.
 func askedIn(r *http.Request) *signal.Asked {
+	body, _ := r.Body.(*form)
+	if body != nil && body.asked != nil {
+		return body.asked
+	}
 	f := r.Form
-	return &signal.Asked{
+	asked := &signal.Asked{
 		Path: r.URL.Path, Text: cmp.Or(f.Get("query"), f.Get("q"), f.Get("match[]"), f.Get("selector"), r.URL.RawQuery),
 		Start: f.Get("start"), End: cmp.Or(f.Get("end"), f.Get("time")), Step: f.Get("step"),
 	}
+	if body != nil {
+		body.asked = asked
+	}
+	return asked
 }
 
 // BodyError classifies a failure to read the body of a request that is not a write. A timeout may be the fault of a node that was paused.

@@ -55,11 +55,13 @@ func (s *Server) HandleQuery(pattern string, refuse func(http.ResponseWriter, er
 }
 
 func (s *Server) handle(route Route, refuse func(http.ResponseWriter, error), h http.HandlerFunc) {
+	serve := s.audited(route, refuse, h)
 	s.register(route, func(w *recorder, r *http.Request, caller *access.Caller, denied error) {
 		payer, _, _ := tenantsOf(r.Header) // the handler refuses what is malformed
 		task := s.sched.Parameters(r.Context(), cmp.Or(payer, noTenant[0]))
 		defer task.End()
-		f := &form{http.MaxBytesReader(w.ResponseWriter, r.Body, maxQueryBytes), w, account{sched: s.sched, task: task, limit: max(s.sched.TaskBytes(), formCost*maxQueryBytes)}}
+		f := &form{ReadCloser: http.MaxBytesReader(w.ResponseWriter, r.Body, maxQueryBytes), reply: w}
+		f.account = account{sched: s.sched, task: task, limit: max(s.sched.TaskBytes(), formCost*maxQueryBytes)}
 		if denied == nil && route.Need != Public {
 			r, denied = narrow(r, route, caller, f.charge)
 			denied = cmp.Or(denied, f.charge(formCost*int64(len(r.URL.RawQuery))))
@@ -73,7 +75,7 @@ func (s *Server) handle(route Route, refuse func(http.ResponseWriter, error), h 
 			return
 		}
 		bug := round.Try(func() error {
-			h(w, r)
+			serve(w, r, f, caller)
 			return nil
 		})
 		switch {

@@ -11,6 +11,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"pail/internal/activity"
+	"pail/internal/audit"
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
@@ -157,7 +159,29 @@ func (c *copier) copyRows(ctx context.Context, image *catalog.Image) error {
 	if err := round.Each(ctx, blocks, blocksAtOnce, c.copyBlock); err != nil {
 		return err
 	}
-	return c.copyStamps(ctx)
+	if err := c.copyStamps(ctx); err != nil {
+		return err
+	}
+	return c.copyActivity(ctx)
+}
+
+// copyActivity copies the usage and the record of changes. No row needs them, so one that is damaged is left out, and fails nothing.
+func (c *copier) copyActivity(ctx context.Context) error {
+	var entries []bucket.Entry
+	for _, folder := range []string{activity.UsageFolder, audit.Changes.Folder} {
+		listed, err := c.from.ListTwice(ctx, folder)
+		if err != nil {
+			return fmt.Errorf("list %s: %w", folder, err)
+		}
+		entries = append(entries, listed...)
+	}
+	return round.Each(ctx, entries, smallAtOnce, func(ctx context.Context, e bucket.Entry) error {
+		err := c.fetchAndStore(ctx, e.Key, xxh3.HashString(fmt.Sprint(e.ETag, e.Size, e.Modified.UnixNano())), checkSeal)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.flaws, e.Key)
+		return err
+	})
 }
 
 // unflushed returns the commits whose rows may be in no block, with the oldest of each lane first.

@@ -151,7 +151,7 @@ func (c *Cluster) scanAt(ctx context.Context, to commit.Writer, request []byte, 
 			return err
 		}
 		if req.Spent != nil {
-			req.Spent(sched.Usage{CPU: time.Duration(got.CpuNanoseconds), Strain: got.Strain})
+			req.Spent(sched.Usage{CPU: time.Duration(got.CpuNanoseconds), Strain: got.Strain, BlockBytes: got.BlockBytes})
 		}
 		switch got.Outcome {
 		case calls.Scanned_RUNNING:
@@ -287,6 +287,7 @@ func (c *Cluster) serveScan(ctx context.Context, r *wire.Reader, reply func([]by
 		Scans:          c.balancer.served.Load() - 1,
 		CpuNanoseconds: int64(usage.CPU - progress.reported),
 		Strain:         usage.Strain,
+		BlockBytes:     usage.BlockBytes,
 	}
 	behind, isBehind := errors.AsType[*shard.BehindError](err)
 	switch {

@@ -13,6 +13,7 @@ import (
 
 	"pail/client/render"
 	"pail/internal/activity"
+	"pail/internal/audit"
 	"pail/internal/base/report"
 )
 
@@ -42,10 +43,15 @@ type Usage activity.Usage
 // WriteText writes the usage for a person.
 func (u Usage) WriteText(out io.Writer) error {
 	p := report.NewPrinter(out)
-	p.Line("Since %s\n\nTENANT\tSIGNAL\tROWS\tSIZE\tREFUSED ROWS\tREFUSED WRITES\tQUERIES\tCPU\tREFUSED QUERIES", u.Since.Format(time.RFC3339))
+	p.Line("%s, in UTC\n\nTENANT\tSIGNAL\tROWS\tSIZE\tPEAK SERIES\tREFUSED ROWS\tREFUSED WRITES\tQUERIES\tCPU\tBLOCKS READ\tREFUSED QUERIES", u.Since.Format("January 2006"))
 	for _, t := range u.Tenants {
-		p.Line("%s\t%s\t%s\t%s\t%s\t%s\t%s\t%.1fs\t%s", t.Tenant, t.Signal, humanize.Comma(t.Rows), humanize.IBytes(uint64(t.Bytes)),
-			humanize.Comma(t.RefusedRows), byReason(t.RefusedWrites), humanize.Comma(t.Queries), t.QueryCpuSeconds, byReason(t.RefusedQueries))
+		series := "-"
+		if t.SeriesLimit > 0 {
+			series = humanize.Comma(t.PeakSeries) + " of " + humanize.Comma(t.SeriesLimit)
+		}
+		p.Line("%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%.1fs\t%s\t%s", t.Tenant, t.Signal, humanize.Comma(t.Rows), humanize.IBytes(uint64(t.Bytes)), series,
+			humanize.Comma(t.RefusedRows), byReason(t.RefusedWrites), humanize.Comma(t.Queries), t.QueryCpuSeconds,
+			humanize.IBytes(uint64(t.QueryBlockBytes)), byReason(t.RefusedQueries))
 	}
 	p.Line("\nTENANT\tSIGNAL\tROWS\tREFUSED ROWS\tSERVICE")
 	for _, t := range u.Tenants {
@@ -57,7 +63,36 @@ func (u Usage) WriteText(out io.Writer) error {
 		}
 	}
 	printSilent(p, u.Silent)
+	printDamaged(p, u.Damaged)
 	return p.Flush()
+}
+
+// Events is some changes or queries.
+type Events audit.Found
+
+// WriteText writes the events for a person.
+func (f Events) WriteText(out io.Writer) error {
+	p := report.NewPrinter(out)
+	p.Line("TIME\tTENANT\tBY\tOUTCOME\tREAD\tACTION")
+	for _, e := range f.Events {
+		read := "-"
+		if bytes := e.BlockBytes + e.ReplyBytes; bytes > 0 {
+			read = humanize.IBytes(uint64(bytes))
+		}
+		p.Line("%s\t%s\t%s\t%.40s\t%s\t%s", e.Time.Format(time.RFC3339), cmp.Or(render.Plain(strings.Join(e.Tenants, "|"), ""), "-"), cmp.Or(render.Plain(e.By, ""), "-"),
+			render.Plain(e.Outcome, ""), read, render.Plain(e.Action+" "+e.Detail, ""))
+	}
+	if !f.NextEnd.IsZero() {
+		p.Line("\nFor older ones, add --end %s", f.NextEnd.Format(time.RFC3339Nano))
+	}
+	printDamaged(p, f.Damaged)
+	return p.Flush()
+}
+
+func printDamaged(p *report.Printer, keys []string) {
+	if len(keys) > 0 {
+		p.Line("\nThis lacks what these damaged objects held: %s", render.Plain(strings.Join(keys, ", "), ""))
+	}
 }
 
 func byReason(counts map[string]int64) string {

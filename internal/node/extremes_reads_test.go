@@ -34,6 +34,7 @@ var routeFamilies = []family{
 	{`GET /api/(traces|traces/{id}|services|services/{service}/operations|operations|dependencies)`,
 		parameters("service=a", nil, "", "service operation tag tags traceID limit lookback")},
 	{`GET /api/v3/(traces|traces/{id}|services|dependencies|trace-summaries)`, parameters("query.service_name=a", nil, "", "query.attributes query.service_name")},
+	{`GET /api/v1/audit/(changes|queries)`, parameters("", nil, "", "start end limit")},
 	{`POST /api/v1/signin`, parameters("redirect_uri=a", nil, "", "redirect_uri code verifier refresh_token")},
 	{`GET /api/v3/operations`, parameters("service=a", nil, "", "service span_kind")},
 	{`POST /api/v1/deletions(|/preview)`, parameters("signal=metrics&match[]=b", promQL, "match[]", "signal")},

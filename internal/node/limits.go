@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"pail/internal/access/quota"
+	"pail/internal/activity"
 	"pail/internal/base/refusal"
 	"pail/internal/metrics/chunk"
 	"pail/internal/sched"
@@ -19,6 +20,8 @@ import (
 // operator has given a limit, so no client can add to its series.
 type refusalMeter struct {
 	rows, series *prometheus.CounterVec
+	// rateUsed counts the rows that were let in, in seconds of the rate limit.
+	rateUsed *prometheus.CounterVec
 	// alwaysNew counts the writes that are stored, but that their senders cannot retry safely.
 	alwaysNew prometheus.Counter
 }
@@ -32,9 +35,42 @@ func newRefusalMeter(registry prometheus.Registerer) refusalMeter {
 		series: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "pail_tenant_refused_series_total", Help: "New series refused for a tenant's series limit, each once for every write that has it.",
 		}, []string{"tenant"}),
+		rateUsed: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "pail_tenant_rate_used_seconds_total", Help: "Rows let in, divided by the tenant's rate limit. Its rate, summed over nodes, is the share of that limit in use.",
+		}, []string{"tenant"}),
 		alwaysNew: factory.NewCounter(prometheus.CounterOpts{
 			Name: "pail_untimed_writes_total", Help: "Writes of logs with neither a timestamp nor an Idempotency-Key. A retry of one counts again.",
 		}),
+	}
+}
+
+// activeSeries is activity.Book's Series.
+func (n *Node) activeSeries() (all []activity.Series) {
+	for tenant, active := range n.ledger.Active() {
+		if limit := n.guard.Limits(tenant).Series; limit > 0 {
+			all = append(all, activity.Series{Tenant: tenant, Active: active, Limit: limit})
+		}
+	}
+	return all
+}
+
+// seriesGauges shows the series of the tenants whose count this node keeps.
+type seriesGauges func() []activity.Series
+
+var (
+	activeSeriesGauge = prometheus.NewDesc("pail_tenant_series", "Active series of a tenant with a limit, on the node that counts them.", []string{"tenant"}, nil)
+	seriesLimitGauge  = prometheus.NewDesc("pail_tenant_series_limit", "That tenant's limit.", []string{"tenant"}, nil)
+)
+
+func (seriesGauges) Describe(out chan<- *prometheus.Desc) {
+	out <- activeSeriesGauge
+	out <- seriesLimitGauge
+}
+
+func (g seriesGauges) Collect(out chan<- prometheus.Metric) {
+	for _, s := range g() {
+		out <- prometheus.MustNewConstMetric(activeSeriesGauge, prometheus.GaugeValue, float64(s.Active), s.Tenant)
+		out <- prometheus.MustNewConstMetric(seriesLimitGauge, prometheus.GaugeValue, float64(s.Limit), s.Tenant)
 	}
 }
 
@@ -59,6 +95,7 @@ func (n *Node) Admit(ctx context.Context, src signal.Source, w signal.Write) (_ 
 	overRate := n.refusals.rows.WithLabelValues(src.Tenant, "rate")
 	overSeries := n.refusals.rows.WithLabelValues(src.Tenant, "series")
 	newSeries := n.refusals.series.WithLabelValues(src.Tenant)
+	rateUsed := n.refusals.rateUsed.WithLabelValues(src.Tenant)
 
 	verdict, err := n.cluster.Keeper.Check(ctx, req)
 	if refusal.Of(err) == refusal.OverRate {
@@ -66,6 +103,9 @@ func (n *Node) Admit(ctx context.Context, src signal.Source, w signal.Write) (_ 
 	}
 	if err != nil {
 		return w, err
+	}
+	if req.MaxRate > 0 {
+		rateUsed.Add(float64(max(w.Rows-len(verdict.Refused), 0)) / float64(req.MaxRate))
 	}
 	replicas, err := n.refusedReplicas(ctx, req, w, verdict.Refused)
 	if err != nil || len(verdict.Refused)+len(replicas) == 0 {

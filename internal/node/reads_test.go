@@ -17,6 +17,7 @@ import (
 
 	"pail/internal/activity"
 	"pail/internal/api"
+	"pail/internal/audit"
 	"pail/internal/base/round"
 	"pail/internal/compact"
 	"pail/internal/signal"
@@ -185,6 +186,11 @@ func readCluster(r *rig) {
 	assert.Len(r, usage, int(signal.Kinds))
 	for _, u := range usage {
 		assert.Positive(r, u.Queries, u.Signal)
+	}
+	for _, kind := range []string{"changes", "queries"} {
+		for _, e := range get[audit.Found](r, "/api/v1/audit/"+kind).Events {
+			assert.Contains(r, e.Tenants, api.DefaultTenant)
+		}
 	}
 	assert.Empty(r, get[struct{ Deletions []any }](r, "/api/v1/deletions").Deletions)
 	assert.Empty(r, get[[]any](r, "/loki/api/v1/delete"))

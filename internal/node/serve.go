@@ -122,6 +122,7 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 	if server.Shutdown(draining) != nil {
 		cfg.Log.Warn("closing the connections of clients that have not finished their requests")
 	}
+	n.storeActivity(draining) // with the requests that have ended since Drain
 	return lost
 }
 
@@ -132,6 +133,7 @@ func (n *Node) API() *api.Server {
 	s.Guard = n.guard
 	s.Wrote = n.wrote
 	s.Delegator = n.cluster
+	s.Auditor = n.book
 	s.People = n.people
 	s.Local = n.cfg.Local
 	s.BeyondLoopback = n.cfg.BeyondLoopback

@@ -2,6 +2,7 @@ package signal
 
 import (
 	"context"
+	"sync"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
@@ -48,8 +49,27 @@ type Query struct {
 	Watcher Watcher
 }
 
-// Asked is what a client sent, for a person to read.
-type Asked struct{ Path, Text, Start, End, Step string }
+// Asked is what a client sent, for a person to read. All the reads of one request share it.
+type Asked struct {
+	Path, Text, Start, End, Step string
+
+	mu    sync.Mutex
+	spent sched.Usage
+}
+
+// Spend adds the cost of one read.
+func (a *Asked) Spend(u sched.Usage) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.spent = a.spent.Plus(u)
+}
+
+// Spent returns the cost of those that have ended.
+func (a *Asked) Spent() sched.Usage {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.spent
+}
 
 // Watcher follows the cost of a query.
 type Watcher interface {

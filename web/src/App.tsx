@@ -22,6 +22,7 @@ import { Services } from './services/Services';
 import { ServiceView } from './services/ServiceView';
 import { Search } from './traces/Search';
 import { TraceView } from './traces/TraceView';
+import { Usage } from './usage/Usage';
 
 interface Identity {
   authentication: boolean;
@@ -43,6 +44,7 @@ const views = [
   { path: 'traces', name: 'Traces', key: '3', View: Search },
   { path: 'alerts', name: 'Alerts', key: '4', View: Alerts, whole: true },
   { path: 'cluster', name: 'Cluster', key: '5', View: Cluster, whole: true },
+  { path: 'usage', name: 'Usage', key: '6', View: Usage, needs: 'manage' },
 ];
 
 const toggleTheme = () => theme.set(document.documentElement.dataset.theme === 'dark' ? 'light' : 'dark');
@@ -115,6 +117,7 @@ function Visit() {
         <nav>
           {views
             .filter((v) => !v.whole || selectors.length < tenants.length)
+            .filter((v) => !v.needs || me?.rights.includes(v.needs))
             .map((v) => (
               <a href={address(v.path)} aria-current={v === here ? 'page' : undefined}>
                 {v.name}

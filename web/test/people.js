@@ -3,7 +3,7 @@ import { createHash, generateKeyPairSync, randomUUID, sign } from 'node:crypto';
 import { once } from 'node:events';
 import { createServer } from 'node:http';
 import { text } from 'node:stream/consumers';
-import { eventually, newProxy, newStore, pageTest, texts, writeLogs } from './harness.js';
+import { card, eventually, newProxy, newStore, pageTest, rows, texts, writeLogs } from './harness.js';
 
 /** An issuer that signs in whoever comes. Its fields say as whom, for how long, and whether it fails. */
 async function newIssuer() {
@@ -89,7 +89,7 @@ async function newSite(page) {
   page.mayVisit = issuer.url;
   const write = (service, line) => writeLogs(service, [{ line }], agent, node);
   const signIn = () => page.getByRole('button', { name: 'Continue with 127.0.0.1' }).click();
-  return { issuer, node, write, signIn };
+  return { issuer, store, node, write, signIn };
 }
 
 pageTest(
@@ -143,4 +143,32 @@ pageTest('a sign-in that fails says why, and one that is narrowed shows its sele
   await texts(page.locator('header nav a'), ['Services', 'Map', 'Metrics', 'Logs', 'Traces']);
   await page.getByRole('button', { name: 'Sign out' }).click();
   assert.doesNotMatch(await page.evaluate(() => JSON.stringify(sessionStorage)), /again|eyJ/);
+});
+
+pageTest('a manager sees what their tenant has used, and who did what', async (page, open) => {
+  const { store, node, write, signIn } = await newSite(page);
+  await write('vault', 'opened');
+  store.pail('access', 'limit', 'other', '--rate', '5');
+  await open('logs', { q: '{service_name="vault"} != "<b>"', consistency: 'strong' }, node);
+  await signIn();
+  await texts(page.locator('.entry .text'), ['opened']);
+  await page.getByRole('link', { name: 'Usage' }).click();
+  await rows(card(page, 'Services that sent the most'), ['vault | acme | logs | 1 | 0']);
+  const events = card(page, 'Who did what');
+  await texts(events.locator('code'), [
+    'pail access add agent --tenant=acme --rights=write',
+    'pail access group add web --tenant=acme --rights=read --match={service_name="web"}',
+    'pail access group add sre --tenant=acme --rights=manage',
+  ]);
+  await page.getByRole('button', { name: 'Queries in the time range' }).click();
+  await eventually(async () => {
+    await page.keyboard.press('r');
+    await events
+      .getByRole('row', { name: /person:ada@example.com.*query_range.*"<b>" 200 \d+ B/ })
+      .first()
+      .waitFor({ timeout: 1000 });
+  });
+  if (process.env.SHOT) await page.screenshot({ path: process.env.SHOT });
+  await page.getByLabel('Month, in UTC').fill('2020-01');
+  await page.getByText('Nothing was used in this month').waitFor();
 });

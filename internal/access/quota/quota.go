@@ -13,6 +13,8 @@ import (
 	"context"
 	"iter"
 	"log/slog"
+	"maps"
+	"strings"
 	"sync"
 	"time"
 
@@ -118,6 +120,22 @@ func (l *Ledger) rate(tenant string) *rate {
 		held, _ = l.rates.LoadOrStore(tenant, new(rate))
 	}
 	return held.(*rate)
+}
+
+// Active returns the number of active series of each tenant whose series this ledger has judged lately.
+func (l *Ledger) Active() map[string]int64 {
+	l.mu.Lock()
+	accounts := maps.Clone(l.accounts)
+	l.mu.Unlock()
+	counts := map[string]int64{}
+	for tenant, a := range accounts {
+		if !strings.HasSuffix(tenant, ReplicasSuffix) {
+			a.mu.Lock()
+			counts[tenant] = int64(a.active.len() + len(a.active.kept))
+			a.mu.Unlock()
+		}
+	}
+	return counts
 }
 
 // Ahead returns how much of its burst a tenant has used. More than the whole is left out, since it may yet be given back.

@@ -141,7 +141,7 @@ type Inquiry_Stop struct {
 }
 
 type Inquiry_UsageSince struct {
-	// In Unix seconds.
+	// The start of a month, in Unix seconds.
 	UsageSince int64 `protobuf:"varint,5,opt,name=usage_since,json=usageSince,proto3,oneof"`
 }
 
@@ -361,8 +361,12 @@ type TenantUsage struct {
 	QueryCpuSeconds float64          `protobuf:"fixed64,8,opt,name=query_cpu_seconds,json=queryCpuSeconds,proto3" json:"query_cpu_seconds,omitempty"`
 	RefusedQueries  map[string]int64 `protobuf:"bytes,9,rep,name=refused_queries,json=refusedQueries,proto3" json:"refused_queries,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Services        []*ServiceUsage  `protobuf:"bytes,10,rep,name=services,proto3" json:"services,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	QueryBlockBytes int64            `protobuf:"varint,11,opt,name=query_block_bytes,json=queryBlockBytes,proto3" json:"query_block_bytes,omitempty"`
+	// The most active series that were seen, and the limit then. Only those of a tenant with a limit are counted.
+	PeakSeries    int64 `protobuf:"varint,12,opt,name=peak_series,json=peakSeries,proto3" json:"peak_series,omitempty"`
+	SeriesLimit   int64 `protobuf:"varint,13,opt,name=series_limit,json=seriesLimit,proto3" json:"series_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TenantUsage) Reset() {
@@ -465,6 +469,27 @@ func (x *TenantUsage) GetServices() []*ServiceUsage {
 	return nil
 }
 
+func (x *TenantUsage) GetQueryBlockBytes() int64 {
+	if x != nil {
+		return x.QueryBlockBytes
+	}
+	return 0
+}
+
+func (x *TenantUsage) GetPeakSeries() int64 {
+	if x != nil {
+		return x.PeakSeries
+	}
+	return 0
+}
+
+func (x *TenantUsage) GetSeriesLimit() int64 {
+	if x != nil {
+		return x.SeriesLimit
+	}
+	return 0
+}
+
 type ServiceUsage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -557,7 +582,7 @@ const file_internal_cluster_calls_activity_proto_rawDesc = "" +
 	"\x05start\x18\b \x01(\tR\x05start\x12\x10\n" +
 	"\x03end\x18\t \x01(\tR\x03end\x12\x12\n" +
 	"\x04step\x18\n" +
-	" \x01(\tR\x04step\"\xb4\x04\n" +
+	" \x01(\tR\x04step\"\xa4\x05\n" +
 	"\vTenantUsage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\tR\x06signal\x12\x12\n" +
@@ -569,7 +594,11 @@ const file_internal_cluster_calls_activity_proto_rawDesc = "" +
 	"\x11query_cpu_seconds\x18\b \x01(\x01R\x0fqueryCpuSeconds\x12T\n" +
 	"\x0frefused_queries\x18\t \x03(\v2+.pail.calls.TenantUsage.RefusedQueriesEntryR\x0erefusedQueries\x124\n" +
 	"\bservices\x18\n" +
-	" \x03(\v2\x18.pail.calls.ServiceUsageR\bservices\x1a@\n" +
+	" \x03(\v2\x18.pail.calls.ServiceUsageR\bservices\x12*\n" +
+	"\x11query_block_bytes\x18\v \x01(\x03R\x0fqueryBlockBytes\x12\x1f\n" +
+	"\vpeak_series\x18\f \x01(\x03R\n" +
+	"peakSeries\x12!\n" +
+	"\fseries_limit\x18\r \x01(\x03R\vseriesLimit\x1a@\n" +
 	"\x12RefusedWritesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aA\n" +

@@ -2356,9 +2356,11 @@ type Scanned struct {
 	// These are sched.Usage. The CPU is what has not been reported before.
 	CpuNanoseconds int64   `protobuf:"varint,5,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
 	Strain         float64 `protobuf:"fixed64,6,opt,name=strain,proto3" json:"strain,omitempty"`
-	ReplyBytes     int64   `protobuf:"varint,13,opt,name=reply_bytes,json=replyBytes,proto3" json:"reply_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only the last report has this.
+	BlockBytes    int64 `protobuf:"varint,14,opt,name=block_bytes,json=blockBytes,proto3" json:"block_bytes,omitempty"`
+	ReplyBytes    int64 `protobuf:"varint,13,opt,name=reply_bytes,json=replyBytes,proto3" json:"reply_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Scanned) Reset() {
@@ -2429,6 +2431,13 @@ func (x *Scanned) GetCpuNanoseconds() int64 {
 func (x *Scanned) GetStrain() float64 {
 	if x != nil {
 		return x.Strain
+	}
+	return 0
+}
+
+func (x *Scanned) GetBlockBytes() int64 {
+	if x != nil {
+		return x.BlockBytes
 	}
 	return 0
 }
@@ -2638,7 +2647,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x10hold_nanoseconds\x18\x14 \x01(\x03R\x0fholdNanoseconds\x12\x14\n" +
 	"\x05begun\x18\x15 \x01(\bR\x05begun\x12\x16\n" +
 	"\x06joined\x18\x16 \x01(\bR\x06joined\x12\x12\n" +
-	"\x04only\x18\x17 \x01(\fR\x04only\"\xdd\x02\n" +
+	"\x04only\x18\x17 \x01(\fR\x04only\"\xfe\x02\n" +
 	"\aScanned\x125\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1b.pail.calls.Scanned.OutcomeR\aoutcome\x12\x10\n" +
 	"\x03has\x18\x02 \x01(\fR\x03has\x12\x16\n" +
@@ -2646,6 +2655,8 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x05scans\x18\x04 \x01(\x03R\x05scans\x12'\n" +
 	"\x0fcpu_nanoseconds\x18\x05 \x01(\x03R\x0ecpuNanoseconds\x12\x16\n" +
 	"\x06strain\x18\x06 \x01(\x01R\x06strain\x12\x1f\n" +
+	"\vblock_bytes\x18\x0e \x01(\x03R\n" +
+	"blockBytes\x12\x1f\n" +
 	"\vreply_bytes\x18\r \x01(\x03R\n" +
 	"replyBytes\"y\n" +
 	"\aOutcome\x12\f\n" +

@@ -10,6 +10,7 @@ import (
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 )
@@ -55,12 +56,15 @@ func (r *reader) Read(ctx context.Context, spans ...signal.Span) ([][]byte, erro
 		return nil, err
 	}
 	out := make([][]byte, len(spans))
+	var read int64
 	for i, span := range spans {
 		var err error
 		if out[i], err = g.assemble(ctx, span); err != nil {
 			return nil, err
 		}
+		read += span.Length
 	}
+	sched.TaskOf(ctx).NoteBytes(read, 0)
 	return out, nil
 }
 
@@ -75,6 +79,7 @@ func (r *reader) Fetch(ctx context.Context, s signal.Span, check func([]byte) er
 		}
 		return flaw
 	})
+	sched.TaskOf(ctx).NoteBytes(int64(len(checked)), 0)
 	return checked, err
 }
 

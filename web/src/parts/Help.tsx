@@ -4,7 +4,7 @@ import { useKeys } from '../lib/keys';
 const keys = [
   ['f', 'Find anything'],
   ['s  m', 'Services, map'],
-  ['1 … 5', 'Metrics, logs, traces, alerts, cluster'],
+  ['1 … 6', 'Metrics, logs, traces, alerts, cluster, usage'],
   ['/', 'Go to the query'],
   ['Enter', 'Run it. With Shift, begin a new line'],
   ['Tab', 'Take a completion. Ctrl-Space offers them'],

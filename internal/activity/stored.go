@@ -1,0 +1,148 @@
+package activity
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"pail/internal/audit"
+	"pail/internal/base/round"
+	"pail/internal/base/wire"
+	"pail/internal/cluster/calls"
+	"pail/internal/signal/pack"
+	"pail/internal/store/bucket"
+	"pail/internal/store/commit"
+)
+
+// Each process has one object for each month in which it has counted anything, with all that it has counted then.
+// Nobody else writes that object, and a month's usage is the sum of them. So nothing is ever folded or counted twice.
+
+// UsageFolder holds those objects.
+const UsageFolder = "usage/"
+
+const (
+	// A node stores what is new once in as many seconds as the cluster has members, within these bounds. So a cluster of
+	// any size makes about two puts a second at most, and a crash loses about a second of an even load.
+	leastInterval, mostInterval = 10 * time.Second, 5 * time.Minute
+	// expireEvery is how often the leader looks for old events.
+	expireEvery = time.Hour
+	// beginTimeout is how long a request's change waits for its record.
+	beginTimeout = 10 * time.Second
+	// maxUsageBytes is more than the names of all accounts and services can take.
+	maxUsageBytes = 64 << 20
+)
+
+var usageFormat = wire.Format{Magic: "PailUsage", Version: 1}
+
+func monthFolder(month time.Time) string { return UsageFolder + month.Format(MonthLayout) + "/" }
+
+func usageKey(month time.Time, node commit.NodeID) string { return monthFolder(month) + node.String() }
+
+func encodeUsage(usage []*calls.TenantUsage) ([]byte, error) {
+	body, err := proto.Marshal(&calls.Activity{Usage: usage})
+	return usageFormat.Seal(func(w *wire.Writer) { w.Bytes(pack.Compress(nil, body)) }), err
+}
+
+func decodeUsage(object []byte) (*calls.Activity, error) {
+	var packed []byte
+	if err := usageFormat.Open(object, func(r *wire.Reader) { packed = r.Bytes() }); err != nil {
+		return nil, err
+	}
+	body, err := pack.Decompress(nil, packed, maxUsageBytes)
+	if err != nil {
+		return nil, err
+	}
+	stored := new(calls.Activity)
+	return stored, proto.Unmarshal(body, stored)
+}
+
+// Run stores what is new until ctx ends. A node that has served nobody makes no request.
+// members returns the size of the cluster, and passed a time by which to expire events, or zero if another node does that.
+func (b *Book) Run(ctx context.Context, members func() int, passed func() time.Time) {
+	stored, expired := time.Now(), time.Now()
+	for {
+		interval := min(max(time.Duration(members())*time.Second, leastInterval), mostInterval)
+		round.Wait(ctx, b.Queries.Filled(), min(interval-time.Since(stored), leastInterval))
+		if ctx.Err() != nil {
+			return
+		}
+		attempt, cancel := context.WithTimeout(ctx, mostInterval)
+		err := b.Queries.Store(attempt, b.Client, false)
+		if time.Since(stored) >= interval {
+			stored = time.Now()
+			err = b.Store(attempt)
+		}
+		if by := passed(); !by.IsZero() && time.Since(expired) >= expireEvery {
+			expired = time.Now()
+			err = errors.Join(err, audit.Expire(attempt, b.Client, by))
+		}
+		cancel()
+		if err != nil && ctx.Err() == nil {
+			b.Log.Warn("cannot keep the record of usage and queries, and will try again", "err", err)
+			round.Sleep(ctx, leastInterval)
+		}
+	}
+}
+
+// Store puts in the bucket all that only this node knows.
+func (b *Book) Store(ctx context.Context) error {
+	b.noteSeries()
+	for _, p := range b.usage.all() {
+		if err := b.storeUsage(ctx, p); err != nil {
+			return fmt.Errorf("store the usage: %w", err)
+		}
+	}
+	return b.Queries.Store(ctx, b.Client, true)
+}
+
+// storeUsage puts conditionally, so that a copy of an earlier put which lands late takes no count back.
+func (b *Book) storeUsage(ctx context.Context, p *period) (err error) {
+	p.storing.Lock()
+	defer p.storing.Unlock()
+	if !p.changed.Swap(false) {
+		return nil
+	}
+	defer func() {
+		if err != nil {
+			p.changed.Store(true)
+		}
+	}()
+	object, err := encodeUsage(b.usage.of(&calls.Inquiry{EveryTenant: true}, p.began))
+	if err != nil {
+		return err
+	}
+	for key := usageKey(p.began, b.Self.Node); ; {
+		etag, err := b.Client.Put(ctx, key, object, bucket.Condition{IfAbsent: p.etag == "", IfMatch: p.etag})
+		if err == nil {
+			p.etag = etag
+		}
+		if !errors.Is(err, bucket.ErrConflict) {
+			return err
+		}
+		held, err := b.Client.Get(ctx, key, bucket.GetOptions{})
+		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+			return err
+		}
+		if p.etag = held.ETag; string(held.Data) == string(object) {
+			return nil
+		}
+	}
+}
+
+// Queried implements api.Auditor.
+func (b *Book) Queried(e *audit.Event) { b.Queries.Add(e) }
+
+// Changing implements api.Auditor.
+func (b *Book) Changing(ctx context.Context, e audit.Event) (end func(outcome string), err error) {
+	ctx, cancel := context.WithTimeout(ctx, beginTimeout)
+	defer cancel()
+	change, err := audit.Begin(ctx, b.Client, e)
+	return func(outcome string) {
+		if err := change.End(ctx, outcome); err != nil {
+			b.Log.Warn("cannot record how a change has ended", "action", excerpt(e.Action, maxTextBytes), "outcome", outcome, "err", err)
+		}
+	}, err
+}

@@ -1,0 +1,110 @@
+package activity
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/audit"
+	"pail/internal/store/bucket"
+	"pail/internal/store/commit"
+)
+
+func rowsIn(t *testing.T, i Inspector, month string) (rows int64) {
+	usage, err := i.Usage(t.Context(), month)
+	require.NoError(t, err)
+	require.Empty(t, usage.Damaged)
+	for _, u := range usage.Tenants {
+		rows += u.Rows
+	}
+	return rows
+}
+
+func TestUsageCountsOnceWhetherANodeAnswersOrNotAndByMonth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 2)
+		for node, rows := range []int{1, 10} {
+			f[node].Wrote("apple", linesOf("shop", rows), nil)
+			f[node].Wrote("birch", linesOf("till", 5000), nil)
+			require.NoError(t, f[node].Store(t.Context()))
+		}
+		f[1].Wrote("apple", linesOf("shop", 100), nil)
+		f[1].Wrote("apple", linesOf("shop", 7), context.Canceled)
+		usage := usageOf(t, f.inspector("apple"))[0]
+		assert.Equal(t, []int64{111, 111, 0}, []int64{usage.Rows, usage.Services[0].Rows, usage.RefusedRows})
+		assert.EqualValues(t, 11, rowsIn(t, fleet{f[0], nil}.inspector("apple"), ""), "what a silent node has stored")
+
+		time.Sleep(31 * 24 * time.Hour)
+		f[1].Wrote("apple", linesOf("shop", 1000), nil)
+		require.NoError(t, f[1].Store(t.Context()))
+		restarted, next := f[:1], &Book{Self: commit.Writer{Node: 7}, Client: f[0].Client, Queries: audit.NewBuffer()}
+		next.Wrote("apple", linesOf("shop", 10_000), nil)
+		require.NoError(t, next.Store(t.Context()))
+		for month, want := range map[string]int64{"1999-12": 0, "2000-01": 111, "2000-02": 11_000, "": 11_000} {
+			assert.Equal(t, want, rowsIn(t, restarted.inspector("apple"), month), month)
+		}
+		assert.EqualValues(t, 10_111, rowsIn(t, restarted.inspector(), "2000-01"))
+		_, err := f.inspector().Usage(t.Context(), "January")
+		assert.ErrorContains(t, err, "such as 2027-01")
+	})
+}
+
+func TestALostOrDamagedObjectIsNamedAndItsNodeStoresItAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 2)
+		key, without := usageKey(monthOf(time.Now()), 1), f[:1].inspector()
+		f[1].Wrote("apple", linesOf("shop", 1), nil)
+		require.NoError(t, f[1].Store(t.Context()))
+		_, err := f[1].Client.Put(t.Context(), key, []byte("torn"), bucket.Condition{})
+		require.NoError(t, err)
+		usage, err := without.Usage(t.Context(), "")
+		require.NoError(t, err)
+		assert.Equal(t, []string{key}, usage.Damaged)
+		for rows := range int64(2) {
+			f[1].Wrote("apple", linesOf("shop", 1), nil)
+			require.NoError(t, f[1].Store(t.Context()))
+			assert.Equal(t, rows+2, rowsIn(t, without, ""))
+			require.NoError(t, f[1].Client.Delete(t.Context(), []string{key}))
+		}
+	})
+}
+
+func TestThePeakOfSeriesOutlastsItsKeeper(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 2)
+		for _, s := range []Series{{"apple", 5, 10}, {"apple", 15, 20}, {"apple", 3, 30}} {
+			f[1].Series = func() []Series { return []Series{s} }
+			require.NoError(t, f[1].Store(t.Context()))
+		}
+		f[0].Series = func() []Series { return []Series{{"apple", 4, 30}} }
+		usage := usageOf(t, f[:1].inspector())[0]
+		assert.Equal(t, []int64{15, 20}, []int64{usage.PeakSeries, usage.SeriesLimit})
+	})
+}
+
+func TestAClusterPutsAboutTwiceASecondAtMostAndAnIdleOneNever(t *testing.T) {
+	for _, members := range []int{1, 250} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newFleet(t, 1)[0]
+			b.Log = slog.New(slog.DiscardHandler)
+			go b.Run(t.Context(), func() int { return members }, func() time.Time { return time.Time{} })
+			const seconds = 1000
+			for range seconds {
+				b.Wrote("apple", linesOf("shop", 1), nil)
+				b.Queried(&audit.Event{Time: time.Now()})
+				time.Sleep(time.Second)
+			}
+			time.Sleep(mostInterval)
+			busy := b.Client.Requests()
+			assert.InDelta(t, 2*seconds/max(members, 10), busy.Put, 2)
+			time.Sleep(24 * time.Hour)
+			assert.Equal(t, busy, b.Client.Requests())
+			assert.EqualValues(t, seconds, rowsIn(t, Inspector{Client: b.Client, operator: true}, ""))
+		})
+	}
+}
