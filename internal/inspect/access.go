@@ -34,22 +34,17 @@ func AccessOf(p access.Policy) Access {
 func (a Access) WriteText(out io.Writer) error {
 	p := report.NewPrinter(out)
 	if a.Authentication {
-		p.Line("Authentication is on.\n\nCREDENTIAL\tTENANT\tRIGHTS\tREADS ONLY\tEXPIRES")
+		p.Line("Authentication is on.")
+		printGrants(p, "CREDENTIAL", a.Credentials)
 	} else {
 		p.Line("Authentication is off.")
-	}
-	for _, c := range a.Credentials {
-		p.Line("%s\t%s", grant(c), expiry(c.Expires))
 	}
 	if i := a.Issuer; i != nil {
 		audiences := strings.Join(append([]string{i.ClientID}, i.Audiences...), " or ")
 		p.Line("\nTokens of %s count if they are for %s. Their claim %s names the groups.", i.URL, audiences, i.GroupsClaim)
 	}
 	if a.Issuer != nil || len(a.Groups) > 0 {
-		p.Line("\nGROUP\tTENANT\tRIGHTS\tREADS ONLY")
-	}
-	for _, g := range a.Groups {
-		p.Line("%s", grant(g))
+		printGrants(p, "GROUP", a.Groups)
 	}
 	p.Line("\nTENANT\tROWS A SECOND\tSERIES\tQUERY SIZE")
 	for _, tenant := range slices.Sorted(maps.Keys(a.Limits)) {
@@ -65,8 +60,22 @@ func (a Access) WriteText(out io.Writer) error {
 	return p.Flush()
 }
 
-func grant(c access.Credential) string {
-	return strings.Join([]string{c.Name, c.Tenants(), c.Rights.String(), cmp.Or(strings.Join(c.Match, " or "), "-")}, "\t")
+// printGrants leaves out the last columns if no row needs them.
+func printGrants(p *report.Printer, what string, all []access.Credential) {
+	rows, columns := [][]string{{what, "TENANT", "RIGHTS", "READS ONLY", "EXPIRES"}}, 3
+	for _, c := range all {
+		rows = append(rows, []string{c.Name, c.Tenants(), c.Rights.String(), cmp.Or(strings.Join(c.Match, " or "), "-"), expiry(c.Expires)})
+		if len(c.Match) > 0 {
+			columns = max(columns, 4)
+		}
+		if !c.Expires.IsZero() {
+			columns = 5
+		}
+	}
+	p.Line("")
+	for _, row := range rows {
+		p.Line("%s", strings.Join(row[:columns], "\t"))
+	}
 }
 
 func expiry(at time.Time) string {
