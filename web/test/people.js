@@ -168,7 +168,6 @@ pageTest('a manager sees what their tenant has used, and who did what', async (p
       .first()
       .waitFor({ timeout: 1000 });
   });
-  if (process.env.SHOT) await page.screenshot({ path: process.env.SHOT });
   await page.getByLabel('Month, in UTC').fill('2020-01');
   await page.getByText('Nothing was used in this month').waitFor();
 });
