@@ -71,7 +71,7 @@ func TestEachChangeIsAnEventThatOnlyItsTenantSeesAndNoneCanDelete(t *testing.T) 
 		"[acme] person:ada POST /api/v1/deletions: 400",
 		"[acme] person:ada POST /api/v1/deletions: 200",
 	}, summaryOf(ofAcme))
-	assert.Equal(t, []string{"1815", `match[]={service_name="shop"}&signal=logs`, "1s --tenant=acme --apply=true"}, []string{ofAcme[2].Subject, ofAcme[2].Detail, ofAcme[3].Detail})
+	assert.Equal(t, []string{"1815", "signal=logs", "1s --tenant=acme --apply=true"}, []string{ofAcme[2].Subject, ofAcme[2].Detail, ofAcme[3].Detail})
 	assert.Equal(t, []string{
 		"[birch] bucket pail access add: ok", "[birch] bucket pail access limit: ok", "[birch] credential:b POST /prometheus/config/v1/rules/ns: 202",
 	}, summaryOf(s.eventsIn(s.send(node+"/api/v1/audit/changes", "", bearer(birch)...).body)))

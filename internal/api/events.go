@@ -50,7 +50,8 @@ func (s *Server) beginChange(r *http.Request, route Route, caller *access.Caller
 		if err := parseForm(r); err != nil {
 			return nil, BodyError(fmt.Errorf("read the parameters: %w", err))
 		}
-		parameters = r.Form
+		// A deletion's selector may name a password, and must leave the bucket when the deletion is lifted.
+		parameters = url.Values{"signal": r.Form["signal"], "start": r.Form["start"], "end": r.Form["end"]}
 	}
 	e.Detail, _ = url.QueryUnescape(parameters.Encode()) // it has just been escaped
 	return s.Auditor.Changing(r.Context(), e)
