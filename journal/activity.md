@@ -1,4 +1,6 @@
-# Usage, and running queries
+# Usage, events and running queries
+
+The first part is as it was built at first. Its twenty minutes in memory have since been [replaced](#keeping-usage-and-events).
 
 Whoever runs Pail for others could see which tenants sent the most, but not who was refused, which service sent it, or what was running.
 
@@ -20,3 +22,53 @@ The CPU of one node for a small query over HTTP, in µs, as the median and range
 | 10 of 100 lines | 367 (299 to 414) | 370 (332 to 409) | 1,200 | 13,000 |
 
 Those ranges overlap, so it was repeated in 200 alternating runs of 200: the medians were 455 and 457 for the sum, and 378 and 390 for the lines, in ranges of several hundred.
+
+## Keeping usage and events
+
+Twenty minutes in memory could not say what a team had used last month, and a deletion had no author.
+
+### Rows, or objects of their own
+
+The first plan was log lines under a name that no request can give, as the states of rules are. That would have brought LogQL, compaction and backups for nothing.
+It was dropped before it was built, for these reasons:
+
+- A command that has only the bucket would need a lane and a segment to record a change, and a running node to read one.
+- Lines that are kept for 400 days would lie in blocks with lines that are kept for 30. Each such block would be rewritten when it expires, where now it is deleted.
+- A store that is only read would commit, checkpoint, flush and merge, and SQL over its blocks would show the new rows.
+
+So they are objects beside the rows. The price is that nobody can graph or filter them with a query language.
+
+### Usage
+
+Each process keeps one object for each month, with all that it has counted then. It is the only writer, and a month is the sum of the objects.
+The other design was deltas that the leader folds into totals. That has to count each delta once through crashes and with two leaders, and this has nothing to fold.
+Since the counts are totals, a running node's answer simply takes the place of its object, so usage is current without a put. Reading a month costs a get for each process that has ended in it.
+
+A put a minute from 252 nodes would cost $54 a month, and a minute is a long time to lose on a lone node. So the interval is as many seconds as there are members, and at least 10.
+A cluster then makes two puts a second at most, which is $26 a month, and a crash loses about a second of an even load. Counts that survive a crash exactly would have to be in the commit records, and were not built.
+
+### Events
+
+A change is recorded first, and its outcome afterwards. The other order loses the author whenever a process is killed between the two.
+A command's bucket records the event at its first write. So no command decides whether it has changed anything, and a preview or a refusal leaves nothing.
+
+Queries go to a buffer, and from there 512 KiB at a time to the bucket. A key has its events' times, inverted, and a filter of their tenants. So a listing comes newest first, and a search skips most objects unread.
+One request is one event. At first each read was to be one, but a live tail reads all the time.
+
+The first version stored a deletion's selector. The simulation's test that a deleted password is in no object after a lift found it there. The event now has only the signal and the times.
+
+The bytes that a query has read are those of blocks and of its shards' replies. Rows in tails and sheets have no bytes that the three signals would count alike, so they show only in the replies.
+
+### Cost
+
+One node on two cores of a busy machine, with a directory for its bucket, answered 2,000 small PromQL queries a second for 20 s. Each build ran three times, by turns.
+The tokens were those of 500 people. All 44,000 queries of each run, with its warm-up, were then found as events, and they took 14 to 18 bytes each in 9 objects.
+
+| | CPU for a query, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| before, with a secret | 372, 444, 483 | 0.50, 0.62, 0.62 | 1.5, 2.4, 4.1 |
+| after, with a secret | 419, 444, 488 | 0.59, 0.62, 0.62 | 2.9, 4.8, 5.4 |
+| after, with tokens | 413, 489, 504 | 0.63, 0.64, 0.65 | 3.3, 3.3, 6.3 |
+
+The runs differ by more than the builds do, though the p99s lean to the worse. By itself, in `BenchmarkQuery`, an event with its share of compression takes 0.7 to 0.9 µs, which is 0.002 cores at that rate.
+The roofline is one copy of about 130 bytes and their compression, at some 0.4 µs. A month of 2,000 queries a second takes about 90 GB.
