@@ -134,7 +134,7 @@ func TestANarrowedReaderFindsOnEveryRouteWhatAStoreOfItsRowsAloneAnswers(t *test
 
 		w.restart(atOnce, noMerges)
 		w.awaitFlush()
-		w.write(w.rig, allPods(), 0, podTicks/2)
+		w.write(w.rig, allPods()[:len(allPods())/2], 0, podTicks/2) // of one tenant, since a scan takes shortcuts in such a block
 		w.awaitFlush()
 		w.restart(never, noMerges)
 		w.write(w.rig, allPods(), podTicks/2, podTicks)
@@ -194,7 +194,8 @@ func (w walk) questions() (all []question) {
 		path, params, _ := strings.Cut(line, "\t")
 		encoded := form(strings.FieldsFunc(params, func(r rune) bool { return r == '\t' })...)
 		all = append(all, question{method: http.MethodGet, target: path + "?" + encoded})
-		if strings.HasPrefix(path, prom) || strings.HasPrefix(path, loki) {
+		isPosted := func(q question) bool { return q.target == path }
+		if (strings.HasPrefix(path, prom) || strings.HasPrefix(path, loki)) && !slices.ContainsFunc(all, isPosted) {
 			all = append(all, question{http.MethodPost, path, formType, []byte(encoded)})
 		}
 	}
