@@ -131,7 +131,8 @@ The race detector's libraries are built once before its tests are, since Go does
 
 The long tests of hazard 24 had been exempt from the guard against starvation, though they have limits in real time, and had failed three times on busy machines. They are guarded now.
 
-## A test of full tails fails under the race detector
+## A test of full tails failed under the race detector
 
 `TestAFullTailAnswersTheTenantsThatWriteLittle/caching` failed once in CI, when a flush returned no epoch. With the race detector and 40 copies on 32 cores, it fails 18 of 242 runs, and 26 of 256 at 686565e8.
-So it is older than the flushes without state. Probably the tail has room again but has not yet taken that epoch's commits whole, and a flush from memory then waits for its next turn. That is not proven, and nothing was changed.
+So it is older than the flushes without state. A tail that has run out of room tries again after a second. If room came meanwhile, a flush took it for one that keeps up, and waited for it.
+Now it is flushed from the bucket until it has caught up. `TestAFlushDoesNotWaitForATailThatHasOnlyJustGotRoom` always fails without that.

@@ -25,7 +25,7 @@ It costs $1,200 a month at this scale, and that grows with the bytes, while the 
 
 **We expected the GET to show in write-then-read, and it does not.** The other zones start to read while the record is being put. A read with a
 token goes to an owner in the flusher's zone if there is one. And the slowest writes are those whose record was slow, which gave the GET the most time.
-So the shortcut to the flusher gains nothing for the main job. We kept it for the 10 ms that it saves a rule with a token, and limit it to a fiftieth of the bytes that come through the bucket.
+So the shortcut to the flusher gains nothing for the main job. We kept it for the 10 ms that it saves a rule with a token, and limit it to a fiftieth of the bytes that come through the bucket, [now a 25th](calls.md).
 
 ## Keeping the GET out of other reads
 

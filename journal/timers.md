@@ -20,7 +20,7 @@ The sizes of formats and the estimates of what something costs are left out. The
 | Failure detector | `health` | A peer is suspect after **150 ms**, or up to 1 s while all pings are slow, and dead after **3 s**. The detector ticks every 50 ms, and pings at most 4 failed peers in a tick. A peer in doubt is pinged again after a third of the time that it has been so, and within 1 s. Of many dead ones, 2 are pinged in that time, but each within 4 s. A starved node allows 3 s and 9 s in place of 1 s and 3 s, and leaves twice the first between pings
 | When to hedge | `hedge`, `cluster` | A call is late at the **92nd percentile** of the last 256, or at 4 medians if that is sooner. The soonest is 15 ms, but 75 ms for a snapshot, 150 ms for a fetch, 350 ms for a forwarded write and 500 ms for a proof. A scan that has run for 8 ms is not hedged, unless it reports a second in which it only waited for the bucket |
 | How much to hedge | `hedge`, `cluster` | Each destination may get **a fifth** more calls, plus one a second, and can save up 30. A fetch tries 2 nodes, and a forwarded write 3 in its zone and 3 elsewhere |
-| Connections between nodes | `cluster/peer` | Dialling may take 5 s and a handshake 30 s, and they are repeated after 0.1 to 1 s. The caller probes a silent connection after 10 s and waits 5 s, and the other end after 1 min and waits 10 s. One that is unused is closed after 1 min, and one that sends nothing after 2 min. The window is 8 MiB |
+| Connections between nodes | `cluster/peer` | Dialling may take 5 s and a handshake 30 s, and the next call tries again. The caller probes a silent connection after 10 s and waits 5 s. One that is unused is closed after 1 min, and one that carries nothing after 2 min. A request of 128 KiB and a reply of over 1 MiB first ask for room |
 | Partitions | `cluster` | A node refuses if it reaches less than **1/32** of the members, judging by a sample of 8, and of 32 if those are all dead |
 | Heartbeat | `cluster` | There is one each **second**, and it is late 300 ms after that. A newcomer gets no shards for 2 s, and a scan waits 2.5 s for a replica to be named. A node that answers only pings stays a member for 30 s. Rosters are 50 ms apart, plus 1 ms for each member |
 | Slow nodes | `sched`, `cluster/placement` | Lateness is the mean of 32 ticks, without the worst 2, and at least what stolen time adds to 25 ms of work. A node is slow at over **5 ms** and 3 times the median of its roles, and of all nodes with a duty if it has one, until it is at half of that and 30 s have passed. It passes its clients' reads on from 20 ms, or after those 30 s, if a request has 64 KiB at most and its reply 1 MiB. That call is late after 300 ms without a sign. A slow leader stays while 16 lanes are silent. At 100 ms a node counts as starved |
@@ -30,7 +30,7 @@ The sizes of formats and the estimates of what something costs are left out. The
 | Flushes | `ingest`, `cluster/placement` | They come every **`--flush-interval`**, or up to 5 times as often. By default that is 100 ms, and up to 650 ms after 30 flushes of under 128 KiB. A flusher saves up 150 hurried flushes, and earns one each 10 s. A crew has a flusher for each **42 MB/s** or 45% of a link, but for links no more than it has hosts, and changes when it is a fifth off, or less if a large one shrinks. A flusher declines writes at 1.5 segments of backlog, or when its commits are late, and is then passed over for up to 3 s. Senders that wait for it are let go 2 ms apart. A sender tries the crew and 2 spares. While one of those cannot commit, it tries one more each 500 ms, up to 15. The first 2 spares keep lanes open. Any other keeps them for 2 min after it was handed a write, and for 5 s after its own. After a commit has timed out, a lane is ended only if its record is still stuck 1 s after the bucket has answered again |
 | Segments | `ingest`, `bucket` | A segment is what its link carries in **200 ms**: 1 MiB at first, and at least 128 KiB. A flusher has 4 on their way. Each put is sent √(400 ms / interval) times, from 1 to 4. In a crew of one, a record gets one more if its segment took 1.2 usual puts, and two at 1.6. A segment has none where its puts get under 25 MB/s of the link, nor a small one on a starved node. Copies that end within 1/20 of each other are staggered, but for one call in 15. The link's speed is that of the last 16 puts of over 32 KiB |
 | Late commits | `ingest` | Writes go again after **300 ms**, or 2.5 times the usual time if that is more. A flusher confirms a hand-over a quarter of that time earlier, and at least 100 ms. A starved sender waits 1.5 s for a flusher that answers, stays with the crew and the next two until they fail or are dead, and reaches one further past the unable in 3 s. After 3 lost hand-overs an ingester flushes alone for 3 s. While it is starved, only one that has hung for 3 s and failed is lost. A new ingester holds its writes for up to 3 s until it is listed, or 30 s while it is starved. A write is refused after **15 s**, and new ones once any has waited 6 s. A write of over two segments (the bytes that go up in 400 ms, and at least 2 MiB) is large: it travels apart from the others and beside them, a flusher uploads one at a time, it is not late before its bytes would have gone at 2 MB/s, and its wait refuses only its own tenant. An ingester owes at most 512 KiB of buffered writes. If it still owes any 1 s after SIGTERM, it sets its other uploads aside for them, uploads them beside the registration of a new lane if it has none, and hands them to one more peer every 3 s |
-| Delivery | `delivery` | A reader keeps a new commit for 4 s, and an old one for a minute. A new replica that lacks 128 commits waits up to 12 s for each flush, until it lacks fewer, or 4 min if it is 95 s and 4,096 commits behind. Up to 16 query nodes flush such a backlog, after waiting up to 5 intervals for the metrics. Fetching a new commit may take 3 s. After half of that an old one is also read from the bucket, 128 at a time among all query nodes, or one on each. Token reads may fetch 2% of the bytes straight from another zone, and save up 8 MiB |
+| Delivery | `delivery` | A reader keeps a new commit for 4 s, and an old one for a minute. A new replica that lacks 128 commits waits up to 12 s for each flush, until it lacks fewer, or 4 min if it is 95 s and 4,096 commits behind. Up to 16 query nodes flush such a backlog, after waiting up to 5 intervals for the metrics. Fetching a new commit may take 3 s. After half of that an old one is also read from the bucket, 128 at a time among all query nodes, or one on each. A busy flusher waits up to 200 ms for its next announcement to settle a commit. Token reads may fetch 4% of the bytes straight from another zone, and save up 8 MiB |
 | Replicas | `shard`, `cluster` | They are looked over every **second**. An announced commit may take 5 s, and a draining replica lasts 10 s, or 1 s after a split. A node fetches 128 commits at once, within a window of 1 MiB up to 1/8 of the tails' memory, which shrinks when fetches take 100 ms longer than the quickest. Costs are averaged over 1 min, and bytes over 5 epochs, in which the 4 largest commits count only as much as the next. A new replica's reads ramp up over 10 s |
 | Tails | `shard`, `metrics` | They may take **half** of what the program's 64 MiB leave of `--memory`. A signal leaves each other one room to double, between 1/16 and 1/3 of that. The [four steps](../docs/architecture.md#replicas) come at 1/4, 1/2 and 4/5 of its room, and when one replica has 8 times what is free. Metrics are cached for 6 min, and for 70 min if their name was asked for within **24 h**. Two scans at a time, of different tenants, may read the blocks that are yet to be loaded, and a tenant then rests for 3 times as long. A failed load of the hour is tried again after 1 s, doubling up to 1 min |
 | Proofs | `query`, `catalog` | A proof is good for **10 s**, renewed every second, and used once it is 500 ms old. A node borrows one at most every 10 ms. It makes one at most every 150 ms, or every 40 ms for each lane whose writer is silent, up to 3 s. It makes 3 at once, for 20 s at most, reading 16 lanes at once. After one with 16 silent lanes it avoids making another for 20 s, and makes none while it is starved, unless it leads. The checkpoint's survey reads 96 lanes at once and 64 proposals of each. It waits 150 ms for a lane's writer, and lists a lane after 2 slots. An ingester waits 300 ms for a query node's proof |

@@ -1,0 +1,90 @@
+# What the signals share: calls, buffers and delivery
+
+## The problem
+
+In profiles of the whole fleet, half of an ingester and two fifths of a query node were outside the signals' code. Calls between nodes took 9 to 10% of either, Go's scheduler 6 to 7%, and the collector 3 and 7%.
+Three copies of a segment's bytes were a third of what a query node allocated. And 47 MB a second crossed between zones, which costs $2,400 a month.
+
+| Calls a second in the whole fleet | Before | Now | The least that the design needs |
+|---|---|---|---|
+| Hand-overs | up to 24,000 | the same | 6,000, if an ingester sent one for each flush |
+| Announcements; fetches; settlements | 4,300 each | 4,300; 4,300; next to none | 4,300 in all, if a zone's reader pushed the rows with the news |
+
+A byte of a segment was copied seven times between a reader's memory and a tail, not counting the kernel's, and three of those went to new memory.
+It is still copied six times, but only the tail's own copy is new memory. The least is three: into TLS, out of it, and into the tail.
+
+## All changes together
+
+The same commit with and without them ran side by side on the same five cores, three times, since other work changed the machine's speed by a third between runs.
+The load was `--scale 0.02 --zones 3 --ingesters 9 --queriers 9`. The figures are from the system's counts over 30 s. No answer was wrong.
+
+| | Before | After |
+|---|---|---|
+| Ingesters, millicores | 645, 642, 671 | 581, 586, 607 |
+| Query nodes, millicores | 743, 699, 770 | 633, 630, 671 |
+| Writes to sockets a second | 4,230, 4,150, 4,160 | 3,060, 3,040, 3,050 |
+| MB allocated a second | 191, 180, 184 | 142, 146, 147 |
+| Resident MB of ingesters | 783, 775, 770 | 773, 759, 734 |
+| Resident MB of query nodes | 2,038, 2,140, 1,983 | **2,143, 2,243, 2,174** |
+| MB a second between zones | 0.41, 0.38, 0.40 | 0.25, 0.24, 0.24 |
+| Write then read, p99, ms | 293, 271, 287 | 337, 285, 265 |
+| Acknowledged to visible, median, ms | 26, 24, 25 | **73, 77, 72** |
+
+With 110 ingesters and 36 query nodes at scale 0.007, one run of each, writes to sockets fell from 9,800 to 7,000 a second and the bytes between zones from 4.9 to 2.2 MB.
+Neither build collapsed there, so that says nothing of [a thousand nodes](bugs/fle-1-208-nodes-after-a-fault.md).
+
+## Each change
+
+Except for the benchmark, these are single runs at scale 0.03, sampled with `perf`. Shares under 1% are within its noise, so the counts say more.
+
+**Calls no longer use gRPC.** It hands each message to a writing goroutine, and copies each that it receives twice. It also queues a message of any size, and half of the package was there to prevent that.
+Other multiplexers have the same writing goroutine. Now a sender encrypts its own message and offers it to the kernel, and a goroutine is started only for what the kernel does not take.
+Messages cross in pieces of 56 KiB, so a ping waits for few bytes. The reader never waits for a call. In place of windows, a large message first asks for room, as large requests did before.
+
+| `BenchmarkCall` on one core, by turns, µs | 100 bytes | 24 KiB | 1 MiB |
+|---|---|---|---|
+| gRPC | 22, 18, 20 | 73, 58, 59 | 1,866, 1,581, 1,429 |
+| Now | 18, 17, 18 | 43, 50, 42 | 1,103, 1,289, 1,184 |
+
+A call makes 13 allocations, from 51. On real nodes the package's share fell from 9.4 to 6.4% of an ingester and from 9.2 to 7.6% of a query node, which also switched threads 17% less often.
+I had expected twice that. Over two thirds of what is left are TLS and the kernel.
+
+- An answer and its call's end leave in one packet, for which a handler says `peer.Concluding`.
+- I took out the yield that gRPC makes before it writes, believing that hand-overs are gathered. They are not, and one commit ends several of each ingester. With the yield back, the ingesters wrote 2,840 times a second in place of 3,290.
+- A new goroutine for each call spent more on growing its stack than gRPC's kept streams had. With kept goroutines, stacks fell from 1.8 to 1.0% of an ingester, and from 1.2 to 0.8% of a query node.
+
+**Buffers are used again:** those of hand-overs, of fetches at both ends, and of the segments that a reader keeps. A query node allocates about a fifth less, and an ingester a quarter, with the calls' part.
+Each buffer has one owner. A `spare.Loan` owns them for whoever has only rows, and a reader does not put back the buffer of a commit that it is serving.
+The first version lent a segment's buffer through the context, which a get's attempts do not inherit. So it did nothing, and only the test that demands a spoilt buffer showed that.
+**It costs memory,** about 15 MB on each of these query nodes, since idle buffers count as live.
+
+**A busy flusher settles with its next announcement.** With two smaller changes, the query nodes wrote 1,580 times a second in place of 1,870, and the ingesters 2,590 in place of 2,840.
+**A write is visible without its token 50 ms later,** and at p99 after 200 ms in place of 100. The promise is 10 s. Reads with a token do not wait for it, and a flusher that commits seldom settles at once as before.
+
+**What crosses between zones is compressed,** piece by piece. Most of it was replies to scans. These are the kB of all replies in 35 s at scale 0.04:
+
+| | Plain | S2 | S2, better | zstd, fastest |
+|---|---|---|---|---|
+| Metrics | 5,936 | 1,436 | 1,357 | 1,117 |
+| Logs | 5,261 | 1,259 | 1,214 | 928 |
+| Traces | 1,774 | 1,006 | 975 | 885 |
+
+S2 takes 0.1% of a query node. zstd would save a fifth of what is left, for an encoder's memory on every node. The rules' windows were not full, and full ones may compress less.
+
+**Shortcuts to the flusher may be 4% of the bytes,** from 2%. In the whole fleet most query nodes waited 4 to 5 ms for a snapshot, and a few 10 to 15.
+One of those took no clients' queries, and its traffic between zones was just its allowance. That is an inference, and the change has not been measured. It costs $370 a month at most.
+
+**Smaller ones,** none measured alone. A put's body leaves in writes of 256 KiB, where net/http made them 32. A replica weighs each commit once for its load, and not at every heartbeat.
+The blocks that a checkpoint has dropped are found in one pass, which had taken 3% of the query nodes in the run with 36.
+
+## What was not built
+
+These were reckoned from the profiles.
+
+- **Rows that come with the announcement,** in the flusher's zone. At the fleet's size they are large enough to ask for room first, which is the round trip that it would save.
+- **A reader that pushes to its zone** would save 2,900 calls a second, or about half a core. But a token read in that zone could not take the shortcut until the push had come.
+- **Scans that prefer their own zone** would halve what crosses. But both replicas would then make sheets and cache blocks for every service.
+- **A heap that grows by 15% in place of 25** would save about 11 GB of the aged fleet for about 1.5 cores.
+- **Rosters as differences.** They seem to be most of the 5 MB a second that the ingesters draw across zones.
+
+What is left is flat. On an ingester the calls take 7%, the bucket's client 6, Go's scheduler 5, the clients' sockets 5 and HTTP 3, and the kernel has over a quarter of that.
