@@ -3,7 +3,7 @@
 ## The problem
 
 In profiles of the whole fleet, half of an ingester and two fifths of a query node were outside the signals' code. Calls between nodes took 9 to 10% of either, Go's scheduler 6 to 7%, and the collector 3 and 7%.
-Three copies of a segment's bytes were a third of what a query node allocated. And 47 MB a second crossed between zones, which costs $2,400 a month.
+Three copies of a segment's bytes were over a quarter of what a query node allocated. And 47 MB a second crossed between zones, which costs $2,400 a month.
 
 | Calls a second in the whole fleet | Before | Now | The least that the design needs |
 |---|---|---|---|
@@ -47,7 +47,7 @@ Messages cross in pieces of 56 KiB, so a ping waits for few bytes. The reader ne
 | Now | 18, 17, 18 | 43, 50, 42 | 1,103, 1,289, 1,184 |
 
 A call makes 13 allocations, from 51. On real nodes the package's share fell from 9.4 to 6.4% of an ingester and from 9.2 to 7.6% of a query node, which also switched threads 17% less often.
-I had expected twice that. Over two thirds of what is left are TLS and the kernel.
+I had expected twice that. Over half of what is left is TLS and the kernel.
 
 - An answer and its call's end leave in one packet, for which a handler says `peer.Concluding`.
 - I took out the yield that gRPC makes before it writes, believing that hand-overs are gathered. They are not, and one commit ends several of each ingester. With the yield back, the ingesters wrote 2,840 times a second in place of 3,290.
