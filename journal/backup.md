@@ -86,7 +86,10 @@ These runs had 32 cores, scale 0.1, three zones and a kill every 10 s. A run wit
 
 So backups cost the p99 nothing that shows in 100 s. The old build's runs were longer, and not by turns with the others. They were meant to be, but a mistake in the build command ran a2a0e19d on both sides.
 
-**No run of five minutes has a result.** Three runs of 91bb45fc for 330 s passed their limit of 800 s, and printed nothing. The six runs above with backups passed theirs of 170 s while they audited the restored store, and so did one more of 70 s with a limit of 300.
+**Five minutes, by turns.** 90f5b7fa ran for 310 s with kills, three times each way. Without backups the p99 was 269, 268 and 267 ms. With one every minute it was 264, 263 and 267.
+A backup took 1.7 to 8.2 s, and a restore 2.9 to 4.5 s. Each restored store passed fsck and its audit, and lacked none of the 16 million rows from just before its backup.
+
+**Earlier runs of five minutes had no result.** Three runs of 91bb45fc for 330 s passed their limit of 800 s, and printed nothing. The six runs above with backups passed theirs of 170 s while they audited the restored store, and so did one more of 70 s with a limit of 300.
 The likely cause is the count of missing rows, which then made two strong reads for each instance, eight at a time. In a run of 45 s that was given the time, the audit and the count took 4.6 minutes.
 That run restored in 1.6 s, and lacked 0 of 16,156,093 rows. The run of 70 s shared its machine with tests and had a p99 of 4.9 s, which was not explained.
 

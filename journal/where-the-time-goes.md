@@ -174,3 +174,11 @@ Most tails loaded in 5 s, and the last shards of metrics in about 20. Then the c
 The reads that were given up were nearly all those that need every shard, and searches of logs.
 
 In calm, a query node spends 23% on flushes of logs and spans, 6% on those of metrics, 16% on scans, 12% on adding commits, and 5% in the collector. An ingester spends half on decoding, and most of the rest on HTTP, hand-overs and waking up.
+
+## With cheaper rows and calls, and crews chosen by their pace
+
+Decoding, flushes and the calls between nodes have since been made cheaper, flushing goes to the nodes whose flushes are quick, and a node with idle cores no longer shuts its door.
+Each was measured on four or five cores. The questions, for a run of eight minutes:
+
+1. What do they gain at the fleet's size, in cores and in the wait?
+2. Does a lost zone or a lost third still give writes up? Only machines of uneven speed have shown that.
