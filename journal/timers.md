@@ -11,7 +11,7 @@ The sizes of formats and the estimates of what something costs are left out. The
 | Housekeeping | `round` | [One tick](one-tick.md) comes every **100 ms** until a second after the last work, and otherwise every **second**. It replaced 24 timers, so the periods of chores below are rounded to the nearest tick |
 | Time on a core | `sched` | Work offers its core to others every **2 ms**. A read is long after 10 times that, and goes before flushes until 50 times. A core is taken away after 25 times. A node uses one core for each 128 MiB of `--memory` at most, and two at least. Past use has a half-life of 1,000 times |
 | Least shares of the cores | `sched` | Fresh work has 1/8, short reads 1/4, keeping up 1/4 and long reads 1/8, or 1/2 while short ones take over their share and no work of keeping up waits. Merges have 1/16, which grows to 1/4 when four of the largest are due, and is 1/4 while a tenant waits for memory |
-| The door | `sched` | A request may stand still for **100 ms** and 8 times its CPU, moves the limit by an eighth of a place for each unit of strain, up to 12, and waits **3 s** to be let in. A limit lasts as long without news. A node is starved at 4 times as much waiting as running, beyond 1/16 of the time, and a request then has 600 ms |
+| The door | `sched` | A request may stand still for **100 ms** and 8 times its CPU, moves the limit by an eighth of a place for each unit of strain, up to 12, and waits **3 s** to be let in. A limit lasts as long without news. A node is starved at 4 times as much waiting as running, beyond 1/16 of the time, unless [its cores are idle](shut-doors.md) for 1/10 of it, and a request then has 600 ms |
 | Full replicas | `sched`, `query`, `cluster/placement` | A replica refuses new scans while a short one has a strain of 1, or a long one of 12. A read asks again after **100 ms**, doubling up to 1 s, and takes a newer snapshot after 1 s. A replica is full at 5% of refusals, and its third replica stays down to half of that |
 | Capacity | `sched`, `cluster/placement` | It is learned while 90% of the cores are handed out, or half of the timers are late, which are believed only by a node that uses under a third of what they show. It doubles in 10 min otherwise. A node has a full share if two thirds of it would be idle, and is weak at half of a share |
 | Memory | `sched` | The budget is 3/4 of **`--memory`**, of which 48 MiB stand for the program itself, and 1/8 is kept for keeping up. One task may hold 1/6 of it, and so may all merges together, but for one that cannot be divided. A query may keep half of that, and is long from 1/32 of it. Queued writes may hold twice what a task may. Caches follow the free memory in 64 steps. Accounts of up to 1/32 of a task's memory always have 1/4 of it between them. Work stops for the collector at 1/32, or 16 MiB, past Go's limit, and what is then still past it is taken from the budget for 5 s. If that leaves less than 1/8 of the limit for garbage, caches and tenants that hold over 1/4 of a task's memory leave the rest free, and half as much after each 5 s without a stop |
@@ -28,12 +28,12 @@ The sizes of formats and the estimates of what something costs are left out. The
 | Placement | `cluster/placement` | A shard has 2 owners, and a lost one keeps its place for **3 min**. An owner that has yet to load 1.2 times its share of a signal's bytes, or 2 more than its share of the shards, hands those shards on. Replicas move, 3 at a time to one node, when a node is 1/8 from the mean, or 1/4 within a minute of a change. A shard splits at 1.2 times a node's share of the bytes or 0.4 of its cost, up to 4 a node. From twice that it is cut into up to 16 parts, even during a recovery, unless 1/8 of all shards are loading then. A replica that is half loaded stays where it is. The last 1/8 of the shards to load are raced by their other owners. One that is 150 epochs behind is not waited for. Costs under 0.02 cores, 32 MiB or 256 KiB of recent writes split nothing and weigh less, and those under a 256th of that are ignored |
 | Checkpoints | `compact`, `catalog` | One is written every **2 s**, and a lane is fenced after 12 s of silence. Ingesters read about every third. A node reads it at most every 50 ms, for 30 s at most, and checks the slots if it has not for 10 s. An epoch has about 32 commits of a lane, and a checkpoint adds 900 epochs at most. It keeps 32 terms, and puts what passes 4,096 positions in pages, which are read 32 at once. A check of the slots samples 8 listings and 32 records, and passes 16 pages of delete markers. A closed lane is retired after 10 checkpoints. Writes are refused at a backlog of 1,800 epochs |
 | Flushes | `ingest`, `cluster/placement` | They come every **`--flush-interval`**, or up to 5 times as often. By default that is 100 ms, and up to 650 ms after 30 flushes of under 128 KiB. A flusher saves up 150 hurried flushes, and earns one each 10 s. A crew has a flusher for each **42 MB/s** or 45% of a link, but for links no more than it has hosts, and changes when it is a fifth off, or less if a large one shrinks. A flusher declines writes at 1.5 segments of backlog, or when its commits are late, and is then passed over for up to 3 s. Senders that wait for it are let go 2 ms apart. A sender tries the crew and 2 spares. While one of those cannot commit, it tries one more each 500 ms, up to 15. The first 2 spares keep lanes open. Any other keeps them for 2 min after it was handed a write, and for 5 s after its own. After a commit has timed out, a lane is ended only if its record is still stuck 1 s after the bucket has answered again |
-| Segments | `ingest`, `bucket` | A segment is what its link carries in **200 ms**: 1 MiB at first, and at least 128 KiB. A flusher has 4 on their way. Each put is sent √(400 ms / interval) times, from 1 to 4. In a crew of one, a record gets one more if its segment took 1.2 usual puts, and two at 1.6. A segment has none where its puts get under 25 MB/s of the link, nor a small one on a starved node. Copies that end within 1/20 of each other are staggered, but for one call in 15. The link's speed is that of the last 16 puts of over 32 KiB |
+| Segments | `ingest`, `bucket` | A segment is what its link carries in **200 ms**: 1 MiB at first, and at least 128 KiB. A flusher has 4 on their way. Each put is sent √(400 ms / interval) times, from 1 to 4, and [fewer on a quick store](store-delays.md). In a crew of one, a record gets one more if its segment took 1.2 usual puts, and two at 1.6. A segment has none where its puts get under 25 MB/s of the link, nor a small one on a starved node. Copies that end within 1/20 of each other are staggered, but for one call in 15. The link's speed is that of the last 16 puts of over 32 KiB |
 | Late commits | `ingest` | Writes go again after **300 ms**, or 2.5 times the usual time if that is more. A flusher confirms a hand-over a quarter of that time earlier, and at least 100 ms. A starved sender waits 1.5 s for a flusher that answers, stays with the crew and the next two until they fail or are dead, and reaches one further past the unable in 3 s. After 3 lost hand-overs an ingester flushes alone for 3 s. While it is starved, only one that has hung for 3 s and failed is lost. A new ingester holds its writes for up to 3 s until it is listed, or 30 s while it is starved. A write is refused after **15 s**, and new ones once any has waited 6 s. A write of over two segments (the bytes that go up in 400 ms, and at least 2 MiB) is large: it travels apart from the others and beside them, a flusher uploads one at a time, it is not late before its bytes would have gone at 2 MB/s, and its wait refuses only its own tenant. An ingester owes at most 512 KiB of buffered writes. If it still owes any 1 s after SIGTERM, it sets its other uploads aside for them, uploads them beside the registration of a new lane if it has none, and hands them to one more peer every 3 s |
 | Delivery | `delivery` | A reader keeps a new commit for 4 s, and an old one for a minute. A new replica that lacks 128 commits waits up to 12 s for each flush, until it lacks fewer, or 4 min if it is 95 s and 4,096 commits behind. Up to 16 query nodes flush such a backlog, after waiting up to 5 intervals for the metrics. Fetching a new commit may take 3 s. After half of that an old one is also read from the bucket, 128 at a time among all query nodes, or one on each. A busy flusher waits up to 200 ms for its next announcement to settle a commit. Token reads may fetch 4% of the bytes straight from another zone, and save up 8 MiB |
 | Replicas | `shard`, `cluster` | They are looked over every **second**. An announced commit may take 5 s, and a draining replica lasts 10 s, or 1 s after a split. A node fetches 128 commits at once, within a window of 1 MiB up to 1/8 of the tails' memory, which shrinks when fetches take 100 ms longer than the quickest. Costs are averaged over 1 min, and bytes over 5 epochs, in which the 4 largest commits count only as much as the next. A new replica's reads ramp up over 10 s |
 | Tails | `shard`, `metrics` | They may take **half** of what the program's 64 MiB leave of `--memory`. A signal leaves each other one room to double, between 1/16 and 1/3 of that. The [four steps](../docs/architecture.md#replicas) come at 1/4, 1/2 and 4/5 of its room, and when one replica has 8 times what is free. Metrics are cached for 6 min, and for 70 min if their name was asked for within **24 h**. Two scans at a time, of different tenants, may read the blocks that are yet to be loaded, and a tenant then rests for 3 times as long. A failed load of the hour is tried again after 1 s, doubling up to 1 min |
-| Proofs | `query`, `catalog` | A proof is good for **10 s**, renewed every second, and used once it is 500 ms old. A node borrows one at most every 10 ms. It makes one at most every 150 ms, or every 40 ms for each lane whose writer is silent, up to 3 s. It makes 3 at once, for 20 s at most, reading 16 lanes at once. After one with 16 silent lanes it avoids making another for 20 s, and makes none while it is starved, unless it leads. The checkpoint's survey reads 96 lanes at once and 64 proposals of each. It waits 150 ms for a lane's writer, and lists a lane after 2 slots. An ingester waits 300 ms for a query node's proof |
+| Proofs | `query`, `catalog` | A proof is good for **10 s**, renewed every second, and used once it is 500 ms old. A node borrows one at most every 10 ms. It makes one at most every [20 to 150 ms](store-delays.md), or every 40 ms for each lane whose writer is silent, up to 3 s. It makes 6 at once, for 20 s at most, reading 16 lanes at once. After one with 16 silent lanes it avoids making another for 20 s, and makes none while it is starved, unless it leads. The checkpoint's survey reads 96 lanes at once and 64 proposals of each. It waits 150 ms for a lane's writer, and lists a lane after 2 slots. An ingester waits 300 ms for a query node's proof |
 | Queries | `query` | A query may take **2 min**, start 8 times and carry 10,000 tokens. It waits 6 s for a proof and 6 s for its shards, or 500 ms for them at consistency `any`. A tenant's reads of several shards may have scans of 48 KiB under way from one node in 1/4 of a task's memory, and always 512 scans or 8 reads. Others wait 3 s for room. A scan's request to the bucket may take 20 s, plus time for its bytes. A query is computing while it has 1/20 of a core, and may lose 1/10 of its time and still get 422 |
 | Flushing tails | `compact`, `shard` | A shard is flushed every **`--compact-interval`**, but not before its oldest rows have waited half of that. A flush has one core, unless memory is short or they have waited 10 s more than one and a half intervals. After 10 s a failed flush or a hole is tried again, and the second replica steps in half an interval after that. A flush takes 1/64 of `--memory` at a time, or 256 MiB if that is less, and may leave out 8 chunks that make it panic |
 | Merges | `compact` | They are planned every 3 s, or with each checkpoint of an idle store, and a plan lasts 1 min. Tiers span **16 min**, times 16 for each next one. A merge takes up to 32 blocks and **512 MiB**, and must grow each 1.5 times. Blocks are full at 160 MiB. Before a run has settled, which takes 5 to 75 s, 8 blocks merge if they hold under 8 MiB and grow 4 times. Blocks under 1 MiB need not grow, and 256 expire at once. A digest is built through a cache of 1 MiB. A failed merge rests 1 min, or 1 h after damage. Finished work waits 3 min for the store, and looks for its verdict every 3 s |
