@@ -31,6 +31,9 @@ func (t *Numbering) Reserve(more int) {
 	}
 }
 
+// IsFull reports whether another key needs Reserve.
+func (t *Numbering) IsFull() bool { return 3*(t.held+1) >= 2*len(t.keys) }
+
 // Reset forgets every key, and makes room for so many.
 func (t *Numbering) Reset(room int) {
 	*t = Numbering{keys: sized(t.keys, 2*room+1), numbers: sized(t.numbers, 2*room+1)}

@@ -42,17 +42,25 @@ func (s *shard) scan(ctx context.Context, v signal.View, f *series.Filter, work 
 		}
 		older.MaxTime = min(f.MaxTime, from-1)
 	}
-	if f.LabelsOnly {
-		err = work(ctx, 0, func(visit series.Visit) error {
+	if !f.LabelsOnly {
+		if err := s.scanBlocks(ctx, v, &older, f.MaxTime, pinned, work); err != nil {
+			return err
+		}
+		return pinned.Spread(ctx, work)
+	}
+	listBlocks := func() error {
+		return work(ctx, 0, func(visit series.Visit) error {
 			return block.List(ctx, s.hasher, memoryOf(ctx)/2, v, &older, f.MaxTime, visit)
 		})
-	} else {
-		err = s.scanBlocks(ctx, v, &older, f.MaxTime, pinned, work)
 	}
-	if err != nil {
+	first, second := listBlocks, func() error { return pinned.Spread(ctx, work) }
+	if f.Tally != nil { // a job's series share one list of pairs in the tail, so that is where they are counted most cheaply
+		first, second = second, first
+	}
+	if err := first(); err != nil {
 		return err
 	}
-	return pinned.Spread(ctx, work)
+	return second()
 }
 
 // pin also returns the time from which the tail alone is enough.

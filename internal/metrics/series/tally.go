@@ -26,7 +26,7 @@ type Tally struct {
 	families map[[2]string]*TalliedFamily
 	pairs    columns.Strings
 	byHash   columns.Numbering // of the pairs, which are told apart as series are, by a keyed hash
-	counts   []uint64 // by pair
+	counts   []uint64          // by pair
 	senders  map[[len(HiddenLabels)]string]int32
 }
 
@@ -74,7 +74,9 @@ func (t *Tally) Pay() error { return t.Memory.Add(0) }
 
 // numberOf is Numbering.Add, with room made.
 func (t *Tally) numberOf(in *columns.Numbering, id uint64, number int32) int32 {
-	t.reserve(in, 1)
+	if in.IsFull() {
+		t.reserve(in, 1)
+	}
 	return in.Add(id, number)
 }
 

@@ -93,6 +93,10 @@ func (sc *scanner) eachOfFamily(ctx context.Context, p *Pinned, family []pinnedG
 	if slices.ContainsFunc(family, func(g pinnedGroup) bool { return g.view != 0 }) {
 		err = sc.chooseRows(ctx, p, family)
 	}
+	sc.inFamily = 0
+	for i := 0; i < len(family) && p.filter.Tally != nil; i++ {
+		sc.inFamily += len(family[i].ids)
+	}
 	fromSheets := 0
 	sc.plain, sc.floats = 0, 0
 	for i := 0; i < len(family) && err == nil; i++ {
@@ -124,7 +128,7 @@ func (sc *scanner) eachOfFamily(ctx context.Context, p *Pinned, family []pinnedG
 
 // eachOfGroup reads runs and logs. If the group has a view, it takes only the rows that that lacks.
 func (sc *scanner) eachOfGroup(ctx context.Context, p *Pinned, g *pinnedGroup, visit series.Visit) error {
-	if family := p.filter.Tally.Stored(g.family.name, g.service.job, g.strands, 0); family != nil {
+	if family := p.filter.Tally.Stored(g.family.name, g.service.job, g.strands, sc.inFamily); family != nil {
 		return sc.tallyGroup(ctx, p, g, family)
 	}
 	sought, v := p.filter.Sought, p.viewOf(g)

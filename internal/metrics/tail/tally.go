@@ -13,6 +13,7 @@ type tallier struct {
 	// tallied are the symbols that numbered is using, or nil, and talliedPairs is how many pairs they had then.
 	tallied      *symbols
 	talliedPairs int
+	inFamily     int // how many series the present family has
 	pairNumbers  []uint32
 	timeline     series.Timeline
 }
