@@ -13,6 +13,8 @@ it could yield, and then looks those up in batches, since a trace's spans may li
 The sweep uses only conditions on the yielded spans. To narrow `{A} >> {B}` by `A` too, it would have to know that `A` starts inside
 the window, and a parent often starts before it.
 
+Metrics and lists of values now go [by columns](spans-on-columns.md), and what follows is the plain way that they are tested against.
+
 ## Counting once without reading every column
 
 A span's identity is all of its content, and a retry may stay in two blocks. The options were:
