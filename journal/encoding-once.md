@@ -44,13 +44,14 @@ A block cannot use a chunk's bytes either. They are 114 a line where a block has
 | Both, and a pooled decoder, for Loki's protobuf | 2,739, 2,683, 2,716 | 2,340, 2,270, 2,323 |
 | A push's metadata ordered as a plain record's is | 2,340, 2,270, 2,323 | 1,763, 1,718, 1,755 |
 | A flush numbers the repeats of metadata, and sorts by radix | 3,527, 3,830, 3,558 | 3,188, 3,539, 3,238 |
+| A merge with that writer | 636, 616, 666 | 607, 611, 620 |
 | **Spans** | | |
 | Decoding: numbers for keys by a glance, and `pack.Fields` | 3,268, 3,301, 3,252 | 3,197, 3,175, 3,099 |
 | Decoding: no detour for integers and conventional keys, and no pass for an absent field | 3,197, 3,175, 3,099 | 2,699, 2,724, 2,689 |
 | A flush of one shard of 64 reads attributes once, and only sorts a resource to hash it | 9,191, 9,027, 9,585 | 7,641, 7,606, 7,815 |
-| A merge of it | 1,620, 1,653, 2,092 | 1,769, 1,771, 2,048 |
+| A merge of it | 1,913, 1,851, 1,905 | 1,758, 1,711, 1,723 |
 
-The merge is no better, and may be worse: it has one input, so it gains nothing from the names that a writer now remembers.
+The merge of spans is from twelve rounds. Three rounds gave 1,620, 1,653 and 2,092 before, and 1,769, 1,771 and 2,048 after, so its gain is in doubt.
 Chunks and blocks have the same sizes. 90,000 random requests of lines and 20,000 of spans, some of them damaged, gave the same ids, rows, errors and hashes for SQL before and after.
 
 These are real processes: `pail-lab bench --scale 0.025 --signals logs,traces`, with 2543c58c and the new build running at once. The figures are seconds of CPU in 90 s, and no answer was wrong.

@@ -100,6 +100,6 @@ The best and the worst of four alternate runs:
 
 ## What is left
 
-- [Later changes](a-rows-way.md#lines) made decoding quicker, and compress the numbers of the pairs.
+- [Later changes](a-rows-way.md#lines) made decoding quicker, and compress the numbers of the pairs. [Leaving chunks uncompressed](encoding-once.md) would not pay.
 - A merge decoded and encoded every row, which at scale 0.1 was a third to half of a core for each tier that a line passes. [It now copies the busy services' rows](copying-merges.md#logs).
 - The rest of an HTTP write is in `net/http` and its system calls, about a tenth of an ingester. Pail's own routing, budgets and meters were about 2%.
