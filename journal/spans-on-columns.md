@@ -9,6 +9,8 @@ A field's value follows from a few columns, and most of those have dictionaries.
 The term is evaluated for the first row of each class, by the code that evaluates any span, and holds for the rest. There is no second implementation of the language to keep equal.
 A condition is cut at each `&&`, so that a rare column is read only for the rows that are left. Durations have no classes, so a comparison with a number and the duration as a sample are read straight from the column.
 
+`compare` counts each column of attributes by itself. It gains least, since here every path and user becomes a group.
+
 An attribute without a scope also depends on the resource, which made a class of every pod and route. Leaving the resource out where every row has the span's own
 took `{ .http.route != "" } | avg_over_time(duration) by (resource.k8s.pod.name)` from about 290 to 175 ms, together with the groups' own locks below.
 
@@ -47,12 +49,13 @@ The first run of each met columns that were not cached, unless an earlier questi
 | p99 by name | refused after 7 s | 580 to 699 | 928 | 1,650 |
 | the same, for an hour | 371 to 387 | 44 to 53 | 40 | 510, 80 |
 | A duration and a pattern, counted by two attributes | 1,347 to 1,441 | 129 to 162 | 676 | 5,360, 440 |
+| `compare`, for an hour | 3,121 to 3,225 | 1,158 to 1,269 | 1,232 | 4,170, 1,910 |
 | Values of `span.http.route` | 4,440 to 4,663 | 28 to 29 | 637 | 7,990, 90 |
 | Names of all tags | 14,523 to 15,516 | 276 to 368 | 428 | 27,100, 630 |
 | Dependencies, 6 MB of them | refused | 658 to 727 | 1,436 | 1,250 |
 | the same, for an hour | 335 to 341 | 96 to 106 | 107 | 470, 140 |
 
-The rate misses its target of 100 ms by a tenth. It costs 105 ns a span, of which decoding its three columns is 19, and that is the floor while nothing decoded is kept.
+The rate misses its target of 100 ms by a tenth, and took up to 130 in later runs. It costs 105 ns a span, of which decoding its three columns is 19, and that is the floor while nothing decoded is kept.
 About 25 ms are serial, for an answer of 2 MB. A cold query still reads its row groups in waves of 16.
 
 `TestColumnsAnswerAsRowsDo` asks both ways, on stores with retries in every place, lookalikes, deletions, expiry, hidden commits, two tenants and splits. It agreed on 7,200 questions of each kind with `-columns.seeds 150`.

@@ -11,8 +11,11 @@ import (
 	"pail/internal/traces/traceql"
 )
 
-// frameRowBytes is about the memory that a frame takes for a row, besides the columns.
-const frameRowBytes = 64
+const (
+	// frameRowBytes is about the memory that a frame takes for a row, besides the columns.
+	frameRowBytes        = 64
+	samplesBetweenYields = 32 << 10
+)
 
 var frames pack.Pool[frame]
 
@@ -31,6 +34,7 @@ type frame struct {
 	evaluator *traceql.Evaluator
 	charge    func(bytes int) error
 	tested    int // how many times it has evaluated a row
+	samples   int // that it has added since it last gave way
 
 	frameBuffers
 }
@@ -151,36 +155,48 @@ func (f *frame) keep(condition traceql.Term) error {
 		f.keepRows(func(_ int, row int32) bool { return test(f.duration(row)) })
 		return nil
 	}
-	f.passing = f.passing[:0]
-	classes, err := f.classify(condition.Fields, func(values []traceql.Value) error {
-		passes, err := f.evaluator.Passes(condition, values)
-		f.passing = append(f.passing, passes)
-		return err
-	})
+	classes, err := f.test(condition)
 	if err == nil {
 		f.keepRows(func(place int, _ int32) bool { return f.passing[classes[place]] })
 	}
 	return err
 }
 
+// test returns the classes for a condition, and sets which of them pass.
+func (f *frame) test(condition traceql.Term) ([]int32, error) {
+	f.passing = f.passing[:0]
+	return f.classify(condition.Fields, func(values []traceql.Value) error {
+		passes, err := f.evaluator.Passes(condition, values)
+		f.passing = append(f.passing, passes)
+		return err
+	})
+}
+
+// pace is told of the samples of a row, which an array can make very many, and gives way to other work.
+func (f *frame) pace(samples int) error {
+	if f.samples += samples; f.samples < samplesBetweenYields {
+		return nil
+	}
+	f.samples = 0
+	return sched.Yield(f.ctx)
+}
+
 // measure adds the chosen rows to a table.
 func (f *frame) measure(m *traceql.Metric, table *traceql.Table) error {
+	if m.Compares() {
+		return f.compare(m, table)
+	}
 	isDuration := m.Measured().IsDuration()
-	samples, err := len(f.rows), f.need(startColumn)
+	err := f.need(startColumn)
 	if err == nil && isDuration {
 		err = f.need(durationColumn)
 	} else if err == nil {
-		samples, err = f.findNumbers(m.Measured())
+		err = f.findNumbers(m.Measured())
 	}
 	if err != nil {
 		return err
 	}
-	if arrays := samples - len(f.rows); arrays > 0 {
-		if err := f.charge(frameRowBytes * arrays); err != nil {
-			return err
-		}
-	}
-	f.subtotal.Reset(table, samples)
+	f.subtotal.Reset(table, len(f.rows))
 	defer f.subtotal.Release()
 	groups, err := f.findGroups(m)
 	if err != nil {
@@ -193,8 +209,12 @@ func (f *frame) measure(m *traceql.Metric, table *traceql.Table) error {
 			f.subtotal.Add(group, start, float64(f.duration(row)))
 			continue
 		}
-		for _, number := range f.numbersOf(f.measured[place]) {
+		numbers := f.numbersOf(f.measured[place])
+		for _, number := range numbers {
 			f.subtotal.Add(group, start, number)
+		}
+		if err := f.pace(len(numbers)); err != nil {
+			return err
 		}
 	}
 	return f.subtotal.Flush()
@@ -202,8 +222,8 @@ func (f *frame) measure(m *traceql.Metric, table *traceql.Table) error {
 
 func (f *frame) numbersOf(class int32) []float64 { return f.numbers[f.ends[class]:f.ends[class+1]] }
 
-// findNumbers evaluates a term, and leaves out the rows for which it has no number. It returns how many numbers the rest have.
-func (f *frame) findNumbers(term traceql.Term) (samples int, err error) {
+// findNumbers evaluates a term, and leaves out the rows for which it has no number.
+func (f *frame) findNumbers(term traceql.Term) error {
 	f.numbers, f.ends, f.measured = f.numbers[:0], append(f.ends[:0], 0), f.measured[:0]
 	classes, err := f.classify(term.Fields, func(values []traceql.Value) (err error) {
 		f.numbers, err = f.evaluator.AppendMeasures(f.numbers, term, values)
@@ -211,16 +231,16 @@ func (f *frame) findNumbers(term traceql.Term) (samples int, err error) {
 		return err
 	})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	f.keepRows(func(place int, _ int32) bool {
-		n := len(f.numbersOf(classes[place]))
-		if samples += n; n > 0 {
+		some := len(f.numbersOf(classes[place])) > 0
+		if some {
 			f.measured = append(f.measured, classes[place])
 		}
-		return n > 0
+		return some
 	})
-	return samples, nil
+	return nil
 }
 
 // findGroups returns the classes for by(...), and gives the subtotal a group for each.

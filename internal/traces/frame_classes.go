@@ -2,6 +2,7 @@ package traces
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"pail/internal/columns"
@@ -20,6 +21,12 @@ func columnsOf(f traceql.Field, b *blockLayout) (columns []int) {
 		return []int{durationColumn, startColumn}
 	case traceql.EventTimeSinceStart:
 		return []int{restColumn, startColumn}
+	case traceql.Pairs:
+		columns = []int{serviceColumn, originColumn, otherAttributesColumn}
+		for i := range b.attributes {
+			columns = append(columns, fixedColumns+i)
+		}
+		return columns
 	case traceql.ParentID:
 		return []int{spanColumn, parentBackColumn, parentColumn}
 	}
@@ -59,31 +66,35 @@ func (f *frame) classify(fields []traceql.Field, visit func(values []traceql.Val
 	}
 	values := newFieldReader(f.query.Fields, fields, f.charge)
 	var span Span
-	next := int32(0)
-	for place, class := range f.classes.of {
-		if class != next {
-			continue
-		}
-		if next++; next%pieceRows == 0 {
-			if err := sched.Yield(f.ctx); err != nil {
-				return nil, err
-			}
-		}
+	err := f.eachClass(func(place int) error {
 		row := int(f.rows[place])
 		reader.readSomeOfHead(row, &span)
 		if err := reader.read(row, &span); err != nil {
-			return nil, err
+			return err
 		}
 		read, err := values.read(&span)
-		if err == nil {
-			err = visit(read)
-		}
 		if err != nil {
-			return nil, err
+			return err
 		}
+		return visit(read)
+	})
+	return f.classes.of, err
+}
+
+// eachClass visits the place, among the chosen rows, of the first of each class.
+func (f *frame) eachClass(visit func(place int) error) (err error) {
+	next := int32(0)
+	for place := 0; int(next) < f.classes.count && err == nil; place++ {
+		if f.classes.of[place] != next {
+			continue
+		}
+		if next++; next%pieceRows == 0 {
+			err = sched.Yield(f.ctx)
+		}
+		err = cmp.Or(err, visit(place))
 	}
 	f.tested += int(next)
-	return f.classes.of, nil
+	return err
 }
 
 // readSomeOfHead is readHead for the columns that r has.

@@ -143,6 +143,9 @@ func (r *columnTrial) metric() string {
 	of := oneOf(r.dice, "duration", "duration", "duration * 2", r.attribute().text, "span.x", "span.x - 2")
 	function := oneOf(r.dice, "rate()", "count_over_time()", "sum_over_time("+of+")", "avg_over_time("+of+")", "min_over_time("+of+")", "max_over_time("+of+")",
 		"quantile_over_time("+of+", 0, .5, .9)", "histogram_over_time("+of+")")
+	if r.IntN(6) == 0 {
+		return fmt.Sprint(r.selector(), " | compare({", r.condition(1).text, "}", oneOf(r.dice, "", ", 2", fmt.Sprint(", 100, ", r.time(), ", ", r.time())), ")")
+	}
 	var by []string
 	for range r.IntN(4) {
 		by = append(by, oneOf(r.dice, r.storedField(), r.groupField().text))

@@ -84,7 +84,7 @@ type resultVisitor func(start uint64, values []traceql.Value) error
 type spanUse struct {
 	// begin returns what takes them one by one, in one goroutine.
 	begin func(*traceql.Evaluator) resultVisitor
-	// rows, unless it is nil, takes those that are chosen of a row group.
+	// rows takes those that are chosen of a row group.
 	rows func(*frame) error
 	// lookalike, unless it is nil, takes in place of begin a span that has the id and the start of another.
 	lookalike func(*Span) error
@@ -96,7 +96,7 @@ type spanUse struct {
 type byRowsKey struct{}
 
 func (s *scan) useResults(ctx context.Context, q *traceql.Query, w Window, use spanUse) error {
-	if use.rows == nil || !q.SpanBySpan() || ctx.Value(byRowsKey{}) != nil {
+	if !q.SpanBySpan() || ctx.Value(byRowsKey{}) != nil {
 		return s.eachResult(ctx, q, w, use.begin)
 	}
 	return s.sweepColumns(ctx, q, w, use)
@@ -172,9 +172,7 @@ func (s *scan) measure(ctx context.Context, q *traceql.Query, request *scanReque
 			return table.Add(start, &sample)
 		}
 	}
-	if !q.Metric.Compares() {
-		use.rows = func(f *frame) error { return f.measure(q.Metric, table) }
-	}
+	use.rows = func(f *frame) error { return f.measure(q.Metric, table) }
 	var err error
 	if request.Verb == callsVerb && s.across == nil && ctx.Value(byRowsKey{}) == nil {
 		err = s.countCalls(ctx, q, w, table, use.begin)

@@ -38,11 +38,31 @@ func (p *parser) contrast(m *Metric) {
 	m.contrast = c
 }
 
-func (t *Table) addToContrast(start uint64, s *Sample) (err error) {
-	side := StringOf("baseline")
-	if c := t.metric.contrast; s.value.isTrue() && c.start <= start && start <= c.end {
-		side = StringOf("selection")
+// Side says whether a span is among those that compare has chosen.
+type Side uint8
+
+// The sides, and how many there are.
+const (
+	baseline Side = iota
+	selected
+	Sides
+)
+
+// Value returns the side as a group has it, between an attribute's name and its value.
+func (s Side) Value() Value {
+	return StringOf([...]string{baseline: "baseline", selected: "selection"}[s])
+}
+
+// SideOf is told whether a span meets the condition of compare, which is the Measured term.
+func (m *Metric) SideOf(passes bool, start uint64) Side {
+	if passes && m.contrast.start <= start && start <= m.contrast.end {
+		return selected
 	}
+	return baseline
+}
+
+func (t *Table) addToContrast(start uint64, s *Sample) (err error) {
+	side := t.metric.SideOf(s.value.isTrue(), start).Value()
 	one := Cell{Point: t.grid.pointOf(start), Count: 1}
 	for i := 0; i < len(s.group) && err == nil; i++ {
 		err = t.merge([]Value{StringOf(t.metric.by[i].label), side, s.group[i]}, one)

@@ -15,6 +15,8 @@ type Subtotal struct {
 	owners  []int32           // the group of each cell
 	places  columns.Numbering // of the cells
 	sorted  []Cell
+	room    int
+	err     error // of a flush
 	// The last sample's point has the starts from first to last, and so has the next one's as a rule.
 	point       int
 	first, last uint64
@@ -28,9 +30,10 @@ type subgroup struct {
 	cell int32
 }
 
-// Reset empties s, and makes room for so many samples.
-func (s *Subtotal) Reset(t *Table, samples int) {
-	s.places.Reset(samples)
+// Reset empties s. It will hold so many cells at most, and flush them when it has no room for more.
+func (s *Subtotal) Reset(t *Table, cells int) {
+	s.room, s.err = max(cells, 1), nil
+	s.places.Reset(s.room)
 	s.table, s.folding = t, t.metric.folding
 	s.groups, s.cells, s.owners = s.groups[:0], s.cells[:0], s.owners[:0]
 	s.first, s.last = 1, 0
@@ -61,11 +64,24 @@ func (s *Subtotal) Add(group int32, start uint64, v float64) {
 	} else {
 		s.cells, s.owners = append(s.cells, c), append(s.owners, group)
 		g.cells++
+		if len(s.cells) == s.room {
+			s.makeRoom()
+		}
 	}
 }
 
+func (s *Subtotal) makeRoom() {
+	s.err = s.Flush()
+	for i := range s.groups {
+		s.groups[i].cells = 0
+	}
+	s.cells, s.owners = s.cells[:0], s.owners[:0]
+	s.places.Reset(s.room)
+}
+
 // Flush adds the samples to the table, a group at a time. s must be Reset before it takes more.
-func (s *Subtotal) Flush() (err error) {
+func (s *Subtotal) Flush() error {
+	err := s.err
 	next := int32(0)
 	for i := range s.groups {
 		s.groups[i].cell, next = next, next+s.groups[i].cells
@@ -76,8 +92,9 @@ func (s *Subtotal) Flush() (err error) {
 		s.groups[owner].cell++
 	}
 	for i := 0; i < len(s.groups) && err == nil; i++ {
-		g := &s.groups[i]
-		err = s.table.addCells(g.Group, s.sorted[g.cell-g.cells:g.cell]...)
+		if g := &s.groups[i]; g.cells > 0 {
+			err = s.table.addCells(g.Group, s.sorted[g.cell-g.cells:g.cell]...)
+		}
 	}
 	return err
 }

@@ -56,7 +56,7 @@ func (t Term) DurationTest() func(nanos int64) bool {
 	}
 }
 
-// Compares reports whether the function is compare, whose samples do not follow from Measured and Grouped.
+// Compares reports whether the function is compare, which counts spans by each of their Grouped fields and their Pairs.
 func (m *Metric) Compares() bool { return m.contrast != nil }
 
 // CountsRepeats reports whether the answer would change if a span were given twice.
