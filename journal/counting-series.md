@@ -6,7 +6,7 @@ Taking a source's mark off the id joins the strands of a pair or of OTLP. Where 
 
 `pail-lab kube --nodes 650 --span 130m --interval 2m` has 770,000 series in an hour. The node had four cores and had just started, so it read both blocks and its tail.
 
-| Step, warm, with `--seed 5` and for the last 9 | ms |
+| Each step, warm. The first two rows have `--seed 5`, the last `--seed 9`, and the third both | ms |
 |---|---|
 | Before | 4,100 to 4,400 |
 | A tally, and a ranking that does not sort every pair | 600 to 640 |

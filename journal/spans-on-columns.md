@@ -57,5 +57,6 @@ The first run of each met columns that were not cached, unless an earlier questi
 
 The rate misses its target of 100 ms by a tenth, and took up to 130 in later runs. It costs 105 ns a span, of which decoding its three columns is 19, and that is the floor while nothing decoded is kept.
 About 25 ms are serial, for an answer of 2 MB. A cold query still reads its row groups in waves of 16.
+On a node of 512 MiB, the day's dependencies and the hour's `compare` are still refused for memory.
 
 `TestColumnsAnswerAsRowsDo` asks both ways, on stores with retries in every place, lookalikes, deletions, expiry, hidden commits, two tenants and splits. It agreed on 7,200 questions of each kind with `-columns.seeds 150`.

@@ -26,6 +26,6 @@ even if it ends sooner. If the snapshot is lost all the same after the reply has
 | An hour of everything | 682 to 747 | 670 to 703 |
 | An hour of `up` | 2.7 to 4.3 | 2.4 to 2.7 |
 
-The first pass takes a quarter of the time, on one core for each shard. Prometheus itself was not timed on this data.
+The first byte comes after a third of the time, and the first pass uses one core for each shard. Prometheus itself was not timed on this data.
 Prometheus 3.16, reading from Pail by chunks, gave Pail's own answers to five queries, one of them of native histograms.
 A client that paused for 15 s, while 14 late series were written and flushed, got exactly the samples from before them.
