@@ -16,6 +16,8 @@ A run is counted from its lists only if it has no doubts. Three things show that
 - Copies have the same time. So two overlapping runs whose lists share no second share no row.
 - Runs that do share a second are compared by ids and times, as before, and the verdict is cached.
 
+The lists have since been [extended to other metadata](json-fields.md#counts-by-any-name).
+
 So merges need not make disjoint windows for the answer to be right, and they do not. A count reads rows as before if it needs other metadata, a folded label such as
 `k8s_pod_name`, the lines' lengths, or a part of a second, or if a deletion may hide some.
 
