@@ -35,4 +35,38 @@ Pages of a block that is on the disk are not kept in memory, and neither are its
 
 ## Measured
 
-MEASURED
+All times are milliseconds through Loki's HTTP API, on four cores of a machine whose load was about 50. The disk's files were in the kernel's page cache, as were VictoriaLogs'.
+
+In a week of 10 million lines on `s3`, the old build and the new were each asked for 18 new ids, three times by turns.
+
+| | Before | After |
+|---|---|---|
+| The first after a start | 300, 298, 303 | 221, 231, 256 |
+| The median of the others | 152, 141, 152 | 47, 38, 54 |
+| Their worst | 207, 206, 205 | 74, 78, 76 |
+
+Holding the filters gave 168 to 56 by itself, in one run of `pail-lab week`, and 18 requests became 2. That run also had the wider start after blocks that are ruled out.
+
+A week of 20 million lines with another seed was run once, with the median of seven new values.
+
+| | Memory alone | With a disk | VictoriaLogs |
+|---|---|---|---|
+| A hex id | 44 | 5.7 | 17 |
+| A UUID | 67 | 6.5 | 14 |
+| An attribute | 47 | 5.8 | 2.5 |
+| An address | 88 | 14 | 1,246 |
+| A hex id, right after a restart | 327 | 53 | |
+
+Ids are near their floor, and on both sides of the target of 60. An address is in several row groups. The first search loads 120 MB of filters in the background, where it used to read 7 MB in all.
+
+Searches of the last hour are from `pail-lab bench --signals logs --one-node --scale 0.02` on `stalls`. Each cell is one run with about 200 searches, and the builds of one row ran side by side, but for the young store's last two.
+
+| Median and p99 | Before | Without the kept blocks | With them | With a disk |
+|---|---|---|---|---|
+| A store of 2.5 minutes | 32, 170 | 20, 121 | 13, 261 | 16, 194 |
+| A store of 9 to 11 minutes | 78, 278 | | 20, 135 | 10, 165 |
+| Its memory, GB | 1.13 | | 1.01 | 1.25 |
+
+Those last two of the young store shared their cores with tests. The older stores did not merge at the same times, and took 0.51, 0.35 and 0.53 cores, so some of the gain to 20 may be luck.
+A merged block is read from the bucket until it has been copied, which may be why the disk did not help the p99. **These runs show no saving of memory from the disk.**
+A store of a whole hour was not run. It has 4 GB of logs at this scale, so without a disk its median is likely to be over 20.
