@@ -72,3 +72,13 @@ The tokens were those of 500 people. All 44,000 queries of each run, with its wa
 
 The runs differ by more than the builds do, though the p99s lean to the worse. By itself, in `BenchmarkQuery`, an event with its share of compression takes 0.7 to 0.9 µs, which is 0.002 cores at that rate.
 The roofline is one copy of about 130 bytes and their compression, at some 0.4 µs. A month of 2,000 queries a second takes about 90 GB.
+
+The main job ran at scale 0.01 for 25 s, which is too short for a steady state. By turns, the new build seemed to take a seventh more CPU, which nothing in it explains.
+So the two also ran side by side, four times, where the machine's noise is the same for both. The differences in cores were then +2%, +1%, +7% and -2%.
+
+| | Cores, by turns | Cores, side by side | Acknowledgement p99, ms, all runs | Dollars a month |
+|---|---|---|---|---|
+| before | 0.42, 0.38, 0.36 | 0.39, 0.45, 0.44, 0.46 | 247 to 273 | 631 to 639 |
+| after | 0.45, 0.42, 0.47 | 0.40, 0.45, 0.47, 0.45 | 250 to 273 | 640 to 649 |
+
+That is within what runs differ, but it cannot rule out a few percent. The 0.6 to 1.3 more puts a second are real. An idle node wrote neither folder.
