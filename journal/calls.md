@@ -11,11 +11,13 @@ Three copies of a segment's bytes were over a quarter of what a query node alloc
 | Announcements; fetches; settlements | 4,300 each | 4,300; 4,300; next to none | 4,300 in all, if a zone's reader pushed the rows with the news |
 
 A byte of a segment was copied seven times between a reader's memory and a tail, not counting the kernel's, and three of those went to new memory.
-It is still copied six times, but only the tail's own copy is new memory. The least is three: into TLS, out of it, and into the tail.
+It is now copied once more, since gRPC may send a message after its call has ended, but only the tail's own copy is new memory. The least is three: into TLS, out of it, and into the tail.
 
 ## All changes together
 
-The same commit with and without them ran side by side on the same five cores, three times, since other work changed the machine's speed by a third between runs.
+This table and the next paragraph were measured with a transport of our own, which [was then taken out](#a-transport-without-grpc-was-built-and-taken-out). Today's ingesters take about 5% more than it shows, so their gain is about 5%.
+
+The same commit with and without the changes ran side by side on the same five cores, three times, since other work changed the machine's speed by a third between runs.
 The load was `--scale 0.02 --zones 3 --ingesters 9 --queriers 9`. The figures are from the system's counts over 30 s. No answer was wrong.
 
 | | Before | After |
@@ -35,25 +37,9 @@ Neither build collapsed there, so that says nothing of [a thousand nodes](bugs/f
 
 ## Each change
 
-Except for the benchmark, these are single runs at scale 0.03, sampled with `perf`. Shares under 1% are within its noise, so the counts say more.
+These are single runs at scale 0.03, sampled with `perf`. Shares under 1% are within its noise, so the counts say more.
 
-**Calls no longer use gRPC.** It hands each message to a writing goroutine, and copies each that it receives twice. It also queues a message of any size, and half of the package was there to prevent that.
-Other multiplexers have the same writing goroutine. Now a sender encrypts its own message and offers it to the kernel, and a goroutine is started only for what the kernel does not take.
-Messages cross in pieces of 56 KiB, so a ping waits for few bytes. The reader never waits for a call. In place of windows, a large message first asks for room, as large requests did before.
-
-| `BenchmarkCall` on one core, by turns, µs | 100 bytes | 24 KiB | 1 MiB |
-|---|---|---|---|
-| gRPC | 22, 18, 20 | 73, 58, 59 | 1,866, 1,581, 1,429 |
-| Now | 18, 17, 18 | 43, 50, 42 | 1,103, 1,289, 1,184 |
-
-A call makes 13 allocations, from 51. On real nodes the package's share fell from 9.4 to 6.4% of an ingester and from 9.2 to 7.6% of a query node, which also switched threads 17% less often.
-I had expected twice that. Over half of what is left is TLS and the kernel.
-
-- An answer and its call's end leave in one packet, for which a handler says `peer.Concluding`.
-- I took out the yield that gRPC makes before it writes, believing that hand-overs are gathered. They are not, and one commit ends several of each ingester. With the yield back, the ingesters wrote 2,840 times a second in place of 3,290.
-- A new goroutine for each call spent more on growing its stack than gRPC's kept streams had. With kept goroutines, stacks fell from 1.8 to 1.0% of an ingester, and from 1.2 to 0.8% of a query node.
-
-**Buffers are used again:** those of hand-overs, of fetches at both ends, and of the segments that a reader keeps. A query node allocates about a fifth less, and an ingester a quarter, with the calls' part.
+**Buffers are used again:** those of hand-overs, of fetches at both ends, and of the segments that a reader keeps. A query node allocates about a fifth less, and an ingester about a quarter.
 Each buffer has one owner. A `spare.Loan` owns them for whoever has only rows, and a reader does not put back the buffer of a commit that it is serving.
 The first version lent a segment's buffer through the context, which a get's attempts do not inherit. So it did nothing, and only the test that demands a spoilt buffer showed that.
 **It costs memory,** about 15 MB on each of these query nodes, since idle buffers count as live.
@@ -61,7 +47,7 @@ The first version lent a segment's buffer through the context, which a get's att
 **A busy flusher settles with its next announcement.** With two smaller changes, the query nodes wrote 1,580 times a second in place of 1,870, and the ingesters 2,590 in place of 2,840.
 **A write is visible without its token 50 ms later,** and at p99 after 200 ms in place of 100. The promise is 10 s. Reads with a token do not wait for it, and a flusher that commits seldom settles at once as before.
 
-**What crosses between zones is compressed,** piece by piece. Most of it was replies to scans. These are the kB of all replies in 35 s at scale 0.04:
+**What crosses between zones is compressed,** in messages of up to 1 MiB. Most of it was replies to scans. These are the kB of all replies in 35 s at scale 0.04:
 
 | | Plain | S2 | S2, better | zstd, fastest |
 |---|---|---|---|---|
@@ -77,6 +63,26 @@ One of those took no clients' queries, and its traffic between zones was just it
 **Smaller ones,** none measured alone. A put's body leaves in writes of 256 KiB, where net/http made them 32. A replica weighs each commit once for its load, and not at every heartbeat.
 The blocks that a checkpoint has dropped are found in one pass, which had taken 3% of the query nodes in the run with 36.
 
+## A transport without gRPC was built, and taken out
+
+gRPC hands each message to a writing goroutine, copies each that it receives twice, and queues one of any size. In f8165496, a sender encrypts its own message and offers it to the kernel, in pieces of 56 KiB.
+A call then made 13 allocations in place of 51. By turns on one core, `BenchmarkCall` took 17 to 18 µs for 100 bytes against 18 to 22, and 42 to 50 for 24 KiB against 58 to 73.
+That commit ran side by side with today's, which differs only in the transport, under the first table's load:
+
+| Millicores | gRPC | Our own |
+|---|---|---|
+| Ingesters | 553, 588, 658 | 522, 564, 630 |
+| Query nodes | 648, 632, 804 | 588, 719, 844 |
+| Both | 1,201, 1,220, 1,462 | 1,110, 1,283, 1,474 |
+| Lines of the package | 1,043 | 1,549 |
+
+The ingesters gained 4 to 6%. The query nodes' figures differ by more than that from one cluster to the next: in the last two pairs, those without gRPC allocated a fifth to a third more, so they had other work.
+That also makes their gain in the first table uncertain. By `perf`, the package's share fell from 9.4 to 6.4% of an ingester and from 9.2 to 7.6% of a query node.
+So it gains perhaps 3 or 4% of all CPU, where I had expected twice that, and that does not pay for framing, flow control and keepalives of our own. Over half of what was left was TLS and the kernel.
+
+Two things that gRPC does had to be learned again. Without its yield before a write, the ingesters wrote 3,290 times a second in place of 2,840, since one commit ends several hand-overs of each.
+And a new goroutine for each call spent 0.8% of an ingester on growing its stack.
+
 ## What was not built
 
 These were reckoned from the profiles.
@@ -87,4 +93,4 @@ These were reckoned from the profiles.
 - **A heap that grows by 15% in place of 25** would save about 11 GB of the aged fleet for about 1.5 cores.
 - **Rosters as differences.** They seem to be most of the 5 MB a second that the ingesters draw across zones.
 
-What is left is flat. On an ingester the calls take 7%, the bucket's client 6, Go's scheduler 5, the clients' sockets 5 and HTTP 3, and the kernel has over a quarter of that.
+What is left is flat. On an ingester the calls take about 9%, the bucket's client 6, Go's scheduler 5, the clients' sockets 5 and HTTP 3.

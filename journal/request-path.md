@@ -26,7 +26,7 @@ Now a stream carries calls one after another, and waits idle between them. A cal
 | 100 bytes | 61 to 62 µs, 160 allocations | 27 to 29 µs, 50 |
 | 12 KiB | 76 to 84 µs | 46 to 49 µs |
 
-A multiplexer of our own over TLS would also spare each message the hand-over to gRPC's writing goroutine. It was not built then, since it needs its own flow control and keepalives. [It has been since](calls.md).
+A multiplexer of our own over TLS would also spare each message the hand-over to gRPC's writing goroutine. It needs its own flow control and keepalives, and [when it was tried](calls.md) it gained too little.
 
 ## Gets and puts go past the SDK's middleware
 

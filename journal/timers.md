@@ -20,7 +20,7 @@ The sizes of formats and the estimates of what something costs are left out. The
 | Failure detector | `health` | A peer is suspect after **150 ms**, or up to 1 s while all pings are slow, and dead after **3 s**. The detector ticks every 50 ms, and pings at most 4 failed peers in a tick. A peer in doubt is pinged again after a third of the time that it has been so, and within 1 s. Of many dead ones, 2 are pinged in that time, but each within 4 s. A starved node allows 3 s and 9 s in place of 1 s and 3 s, and leaves twice the first between pings
 | When to hedge | `hedge`, `cluster` | A call is late at the **92nd percentile** of the last 256, or at 4 medians if that is sooner. The soonest is 15 ms, but 75 ms for a snapshot, 150 ms for a fetch, 350 ms for a forwarded write and 500 ms for a proof. A scan that has run for 8 ms is not hedged, unless it reports a second in which it only waited for the bucket |
 | How much to hedge | `hedge`, `cluster` | Each destination may get **a fifth** more calls, plus one a second, and can save up 30. A fetch tries 2 nodes, and a forwarded write 3 in its zone and 3 elsewhere |
-| Connections between nodes | `cluster/peer` | Dialling may take 5 s and a handshake 30 s, and the next call tries again. The caller probes a silent connection after 10 s and waits 5 s. One that is unused is closed after 1 min, and one that carries nothing after 2 min. A request of 128 KiB and a reply of over 1 MiB first ask for room |
+| Connections between nodes | `cluster/peer` | Dialling may take 5 s and a handshake 30 s, and they are repeated after 0.1 to 1 s. The caller probes a silent connection after 10 s and waits 5 s, and the other end after 1 min and waits 10 s. One that is unused is closed after 1 min, and one that sends nothing after 2 min. The window is 8 MiB |
 | Partitions | `cluster` | A node refuses if it reaches less than **1/32** of the members, judging by a sample of 8, and of 32 if those are all dead |
 | Heartbeat | `cluster` | There is one each **second**, and it is late 300 ms after that. A newcomer gets no shards for 2 s, and a scan waits 2.5 s for a replica to be named. A node that answers only pings stays a member for 30 s. Rosters are 50 ms apart, plus 1 ms for each member |
 | Slow nodes | `sched`, `cluster/placement` | Lateness is the mean of 32 ticks, without the worst 2, and at least what stolen time adds to 25 ms of work. A node is slow at over **5 ms** and 3 times the median of its roles, and of all nodes with a duty if it has one, until it is at half of that and 30 s have passed. It passes its clients' reads on from 20 ms, or after those 30 s, if a request has 64 KiB at most and its reply 1 MiB. That call is late after 300 ms without a sign. A slow leader stays while 16 lanes are silent. At 100 ms a node counts as starved |

@@ -16,7 +16,6 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
-	"pail/internal/cluster/peer"
 	"pail/internal/health"
 	"pail/internal/sched"
 	"pail/internal/shard"
@@ -314,7 +313,6 @@ func (c *Cluster) serveScan(ctx context.Context, r *wire.Reader, reply func([]by
 			return err
 		}
 	}
-	peer.Concluding(ctx)
 	return reply(append(appendFrame(nil, out, nil), answer...))
 }
 

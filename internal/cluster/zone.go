@@ -11,7 +11,6 @@ import (
 	"pail/internal/base/spare"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
-	"pail/internal/cluster/peer"
 	"pail/internal/health"
 	"pail/internal/ingest"
 	"pail/internal/store/catalog"
@@ -134,7 +133,6 @@ func (c *Cluster) serveHand(ctx context.Context, r *wire.Reader, reply func([]by
 	outcome, err := c.Writer.Take(ctx, rows, terms, func(held time.Duration) {
 		_ = answer(&calls.Taken{Receipt: true, HeldNanoseconds: int64(held)}) // if the caller has gone, the last answer fails too
 	})
-	peer.Concluding(ctx)
 	switch {
 	case err != nil:
 		return err

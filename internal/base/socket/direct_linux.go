@@ -103,8 +103,3 @@ func (c *direct) failure(op string, err error, errno syscall.Errno) error {
 	}
 	return &net.OpError{Op: op, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: err}
 }
-
-func writeOnce(fd uintptr, p []byte) int {
-	n, _ := transfer(syscall.SYS_WRITE, fd, p)
-	return n
-}

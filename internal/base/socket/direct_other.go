@@ -2,15 +2,7 @@
 
 package socket
 
-import (
-	"net"
-	"syscall"
-)
+import "net"
 
 // Direct returns conn. Only Linux takes system calls directly, and the race detector learns the order of events from Go's own.
 func Direct(conn net.Conn) net.Conn { return conn }
-
-func writeOnce(fd uintptr, p []byte) int {
-	n, _ := syscall.Write(int(fd), p)
-	return max(n, 0)
-}

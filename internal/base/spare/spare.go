@@ -14,7 +14,8 @@ import (
 // Buffers between these sizes are kept, in four classes for each doubling.
 const (
 	least = 4 << 10
-	most  = 8 << 20
+	// Most is also the size beyond which Put does nothing.
+	Most = 8 << 20
 )
 
 var pools [4 * bits.UintSize]sync.Pool
@@ -28,7 +29,7 @@ func classOf(bytes int) (class, size int) {
 
 // Get returns so many bytes, which may hold anything.
 func Get(bytes int) []byte {
-	if bytes < least || bytes > most {
+	if bytes < least || bytes > Most {
 		return make([]byte, bytes)
 	}
 	class, size := classOf(bytes)
@@ -41,10 +42,13 @@ func Get(bytes int) []byte {
 // Put takes back a buffer with all of its capacity.
 func Put(b []byte) {
 	b = b[:cap(b)]
+	if len(b) > Most {
+		return
+	}
 	if testing.Testing() {
 		spoil(b)
 	}
-	if len(b) < least || len(b) > most {
+	if len(b) < least {
 		return
 	}
 	if class, size := classOf(len(b)); size == len(b) {

@@ -15,6 +15,7 @@ var ErrUnreachable = health.ErrUnreachable
 
 // Handler answers one request with any number of replies. Each side owns the bytes that it is given, and
 // has those that it sends back when Call or reply returns. So a handler can pay for a large reply until then.
+// But nothing may ever change a message of over spare.Most bytes.
 type Handler func(ctx context.Context, request []byte, reply func([]byte) error) error
 
 // Transport makes calls.

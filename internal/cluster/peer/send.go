@@ -1,86 +1,92 @@
 package peer
 
 import (
-	"errors"
+	"net"
+	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	grpcpeer "google.golang.org/grpc/peer"
+
 	"pail/internal/health"
+	"pail/internal/sched"
 )
 
 const (
-	// window is the size of a reply beyond which it waits until the caller has taken those before it, one of which may ask it to pay.
-	window = 1 << 20
-	// A caller is frozen if it takes less than leastTaken in frozenTicks. They are counted, so that a node
+	largeReply = 32 << 10
+	// A caller is frozen if it takes less than a largeReply in frozenTicks. They are counted, so that a node
 	// that has itself been stopped does not blame its callers.
-	leastTaken  = 32 << 10
 	frozenTicks = 12
 	sendTick    = health.DeadAfter / frozenTicks
 )
 
-var (
-	errCallEnded = errors.New("the call has ended")
-	errFrozen    = errors.New("the caller takes no replies, and others wait for their memory")
-)
-
-// reply returns only once all but the last pieces of a reply have left this node's memory, or the call has ended.
-func (c *servedCall) reply(reply []byte) error {
-	c.sending.Lock()
-	defer c.sending.Unlock()
-	if c.Err() != nil {
-		return errCallEnded
+// send returns only once a large reply has left this node's memory, or the call has ended.
+// gRPC by itself queues a message of any size, for as long as the caller does not take it.
+//
+// It hangs up on a frozen caller if other work is waiting for memory. Nothing less makes gRPC drop what it has queued.
+func send(s grpc.ServerStream, reply []byte, far bool, memory *sched.Scheduler) error {
+	sent := make(chan struct{})
+	m := messageOf(reply, far, sent)
+	small := m.body.Len() < largeReply
+	err := s.SendMsg(m)
+	m.body.Free()
+	if small || err != nil {
+		return err
 	}
-	watch := sendWatch{call: c}
-	defer watch.stop()
-	if len(reply) > window {
-		room := c.room.Next()
-		c.conn.tell(asksRoom, c.number, sizeOf(reply))
-		if err := watch.wait(room); err != nil {
-			return err
+	ticker := time.NewTicker(sendTick)
+	defer ticker.Stop()
+	watch := newSendWatch(s)
+	for {
+		select {
+		case <-sent:
+			return nil
+		case <-s.Context().Done():
+			return s.Context().Err()
+		case <-ticker.C:
+			watch.tick()
+		}
+		if watch.still >= frozenTicks && memory.MemoryAwaited() {
+			_ = watch.conn.Close() // which ends all of its calls
 		}
 	}
-	when := atOnce
-	if c.concluding.Load() {
-		when = withNext
-	}
-	return c.conn.send(message{data, c.number, reply}, when, watch.wait)
 }
 
 // sendWatch counts the ticks for which a caller has taken next to nothing.
 type sendWatch struct {
-	call    *servedCall
-	ticker  *time.Ticker // nil until the first wait
-	written int64        // when the count began
+	conn    *servedConn
+	written int64 // when the count began
 	still   int
 }
 
-// wait is a waiter. It hangs up on a frozen caller if other work is waiting for memory.
-func (w *sendWatch) wait(done <-chan struct{}) error {
-	conn := w.call.conn
-	if w.ticker == nil {
-		w.ticker = time.NewTicker(sendTick)
-		w.written = conn.below.written.Load()
-	}
-	for {
-		select {
-		case <-done:
-			return nil
-		case <-w.call.Done():
-			return errCallEnded
-		case <-w.ticker.C:
-		}
-		w.still++
-		if written := conn.below.written.Load(); written-w.written >= leastTaken {
-			w.written = written
-			w.still = 0
-		}
-		if w.still >= frozenTicks && conn.memory.MemoryAwaited() {
-			conn.close(errFrozen) // which ends all of its calls
-		}
+func newSendWatch(s grpc.ServerStream) sendWatch {
+	caller, _ := grpcpeer.FromContext(s.Context()) // every stream that is served has one
+	conn := caller.AuthInfo.(servedInfo).conn
+	return sendWatch{conn: conn, written: conn.written.Load()}
+}
+
+func (w *sendWatch) tick() {
+	w.still++
+	if written := w.conn.written.Load(); written-w.written >= largeReply {
+		w.written = written
+		w.still = 0
 	}
 }
 
-func (w *sendWatch) stop() {
-	if w.ticker != nil {
-		w.ticker.Stop()
-	}
+// servedConn is a connection that a caller has made, below TLS.
+type servedConn struct {
+	net.Conn
+	written atomic.Int64
+}
+
+func (c *servedConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.written.Add(int64(n))
+	return n, err
+}
+
+// servedInfo brings a connection to the handlers of its calls.
+type servedInfo struct {
+	credentials.AuthInfo
+	conn *servedConn
 }

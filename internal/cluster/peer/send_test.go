@@ -66,7 +66,7 @@ func askSluggishly(t *testing.T, rest time.Duration, crowded bool) (waited time.
 	return time.Since(began), <-ended
 }
 
-// frozen is less than makes the caller itself give up, which a frozen one could not.
+// frozen is less than makes the caller's own gRPC give up, which a frozen one could not.
 const frozen = 9 * time.Second
 
 func TestAFrozenCallerDoesNotKeepMemoryThatOthersWaitFor(t *testing.T) {

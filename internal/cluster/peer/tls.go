@@ -10,8 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-
-	"pail/internal/store/commit"
 )
 
 // tlsConfig returns the settings of both ends. Every node of a store derives the
@@ -31,7 +29,6 @@ func tlsConfig(secret []byte) (*tls.Config, error) {
 	}
 	return &tls.Config{
 		DynamicRecordSizingDisabled: true,
-		NextProtos:                  []string{protocol},
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: key}},
 		ClientAuth:                  tls.RequireAnyClientCert,
@@ -45,6 +42,3 @@ func tlsConfig(secret []byte) (*tls.Config, error) {
 		},
 	}, nil
 }
-
-// nameOf returns the name by which a caller says which node it means.
-func nameOf(node commit.NodeID) string { return "node-" + node.String() }

@@ -1,11 +1,13 @@
 package peer
 
 import (
+	"context"
 	"net"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc/credentials"
 
 	"pail/internal/base/socket"
 	"pail/internal/store/commit"
@@ -14,7 +16,7 @@ import (
 // unknownZone labels the bytes of a connection that ended before its peer's zone was known.
 const unknownZone = "unknown"
 
-// Traffic counts the bytes between nodes as they pass the sockets, with TLS and framing.
+// Traffic counts the bytes between nodes as they pass the sockets, with TLS and gRPC's framing.
 // The node that made a connection counts it in both directions, and the other end does not,
 // so a sum over all nodes has each byte once.
 type Traffic struct {
@@ -40,6 +42,15 @@ func NewTraffic(registry prometheus.Registerer, zone string, zoneOf func(commit.
 	}
 }
 
+// bills reports whether a peer is known to be in another zone. t may be nil.
+func (t *Traffic) bills(peer commit.NodeID) bool {
+	if t == nil {
+		return false
+	}
+	zone, known := t.zoneOf(peer)
+	return known && zone != t.zone
+}
+
 // account is where the bytes to and from one zone are counted.
 type account struct {
 	sent, received prometheus.Counter
@@ -54,27 +65,26 @@ func (t *Traffic) account(zone string, billed bool) *account {
 	return a
 }
 
+// metered counts a connection from below TLS. A wrapper in the dialer would hide the socket, on which gRPC sets its timeout.
+type metered struct {
+	credentials.TransportCredentials
+	traffic *atomic.Pointer[Traffic]
+	peer    commit.NodeID
+}
+
+func (m metered) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	conn := &meteredConn{Conn: socket.Direct(raw), traffic: m.traffic, peer: m.peer}
+	conn.sent.Add(1) // the preface
+	return m.TransportCredentials.ClientHandshake(ctx, authority, conn)
+}
+
 // meteredConn holds its counts back until its peer's zone is known, which for a new node takes until the next checkpoint.
 type meteredConn struct {
 	net.Conn
-	offerBare      func([]byte) int
 	traffic        *atomic.Pointer[Traffic]
 	peer           commit.NodeID
 	account        atomic.Pointer[account]
 	sent, received atomic.Int64 // and not yet in the account
-}
-
-func newMeteredConn(raw net.Conn, traffic *atomic.Pointer[Traffic], peer commit.NodeID) *meteredConn {
-	c := &meteredConn{Conn: socket.Direct(raw), offerBare: socket.Offer(raw), traffic: traffic, peer: peer}
-	c.sent.Add(1) // the preface
-	return c
-}
-
-func (c *meteredConn) offer(p []byte) int {
-	n := c.offerBare(p)
-	c.sent.Add(int64(n))
-	c.settle()
-	return n
 }
 
 func (c *meteredConn) Read(p []byte) (int, error) {
@@ -108,12 +118,6 @@ func (c *meteredConn) findAccount() *account {
 		}
 	}
 	return c.account.Load()
-}
-
-// billed reports whether the peer is known to be in another zone.
-func (c *meteredConn) billed() bool {
-	a := c.findAccount()
-	return a != nil && a.crossZone != nil
 }
 
 func (c *meteredConn) settle() {

@@ -3,7 +3,6 @@ package peer
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -11,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -34,10 +32,10 @@ type script struct {
 func drawScript(seed uint64) (s script) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	text := func() []byte {
-		near := []int{0, 100, smallMessage, pieceBytes, 2 * pieceBytes, largeRequest, r.IntN(300 << 10), window}
+		near := []int{0, 100, leastPacked, largeReply, writeBytes, largeRequest, r.IntN(300 << 10), mostPacked}
 		b := make([]byte, max(near[r.IntN(1+r.IntN(len(near)))]+r.IntN(3)-1, 0))
 		_, _ = rand.NewChaCha8([32]byte{byte(r.Uint32()), byte(seed), byte(seed >> 8)}).Read(b)
-		clear(b[r.IntN(len(b)+1):]) // so that only some pieces are worth compressing
+		clear(b[r.IntN(len(b)+1):]) // so that only some are worth compressing
 		return b
 	}
 	s.request = append(binary.BigEndian.AppendUint64(nil, seed), text()...)
@@ -62,16 +60,13 @@ func TestCallsThatShareAConnectionGetExactlyTheirOwnReplies(t *testing.T) {
 	var handlers, served atomic.Int64
 	network := NewTCP(l)
 	network.Meter(NewTraffic(nil, "a", func(commit.NodeID) (string, bool) { return "b", served.Load() > 800 }))
-	transport, err := network.Join(t.Context(), 1, []byte("secret"), func(ctx context.Context, request []byte, reply func([]byte) error) error {
+	transport, err := network.Join(t.Context(), 1, []byte("secret"), func(_ context.Context, request []byte, reply func([]byte) error) error {
 		handlers.Add(1)
 		served.Add(1)
 		defer handlers.Add(-1)
 		s := drawScript(binary.BigEndian.Uint64(request))
 		assert.True(t, bytes.Equal(s.request, request))
-		for i, r := range s.replies {
-			if i == len(s.replies)-1 && len(r)%2 == 0 {
-				Concluding(ctx)
-			}
+		for _, r := range s.replies {
 			if err := reply(r); err != nil {
 				return err
 			}
@@ -110,6 +105,7 @@ func playScript(t *testing.T, transport Transport, to commit.Writer, s script) {
 		}
 		return nil
 	})
+	clear(s.request) // it was only lent
 	switch {
 	case s.leavesAfter > 0 && s.leavesAfter <= len(s.replies):
 		assert.ErrorIs(t, err, errLeft)
@@ -122,92 +118,4 @@ func playScript(t *testing.T, transport Transport, to commit.Writer, s script) {
 		assert.NoError(t, err)
 		assert.Equal(t, len(s.replies), got)
 	}
-}
-
-// mutedConn loses what is written to it, once it is muted.
-type mutedConn struct {
-	net.Conn
-	muted *atomic.Bool
-}
-
-func (c mutedConn) Write(p []byte) (int, error) {
-	if c.muted.Load() {
-		return len(p), nil
-	}
-	return c.Conn.Write(p)
-}
-
-func TestOnlyAConnectionThatAnswersNoPingIsGivenUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ended := make(chan time.Time, 1)
-		n, dialled := piped(t, func(ctx context.Context, request []byte, _ func([]byte) error) error {
-			if string(request) == "wait" {
-				<-ctx.Done()
-				ended <- time.Now()
-			}
-			return nil
-		})
-		var muted atomic.Bool
-		c := n.Transport.(*caller)
-		dial := c.dial
-		c.dial = func(ctx context.Context, addr string) (net.Conn, error) {
-			conn, err := dial(ctx, addr)
-			return mutedConn{conn, &muted}, err
-		}
-		began := time.Now()
-		time.AfterFunc(10*time.Minute, func() { muted.Store(true) })
-		_, err := n.ask(t, n.Writer, "wait")
-		require.ErrorIs(t, err, ErrUnreachable)
-		require.InDelta(t, 10*time.Minute+10*time.Second, time.Since(began), float64(10*time.Second))
-		require.WithinDuration(t, time.Now(), <-ended, time.Second)
-
-		muted.Store(false)
-		_, err = n.ask(t, n.Writer, "hello")
-		require.NoError(t, err)
-		require.Len(t, dialled, 2)
-	})
-}
-
-func TestACallerThatTimesOutBeforeEachLookStillGivesUpASilentConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n, dialled := piped(t, func(context.Context, []byte, func([]byte) error) error { return nil })
-		c := n.Transport.(*caller)
-		dial := c.dial
-		var muted atomic.Bool
-		c.dial = func(ctx context.Context, addr string) (net.Conn, error) {
-			conn, err := dial(ctx, addr)
-			if len(dialled) == 1 {
-				conn = mutedConn{conn, &muted}
-			}
-			return conn, err
-		}
-		require.NoError(t, n.Call(t.Context(), n.Writer, nil, nil))
-		muted.Store(true)
-		began := time.Now()
-		for err := errors.New("none yet"); err != nil; time.Sleep(3 * time.Second) {
-			require.Less(t, time.Since(began), 25*time.Second)
-			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
-			err = n.Call(ctx, n.Writer, nil, nil)
-			cancel()
-		}
-	})
-}
-
-func TestANodeOfAnotherReleaseIsSaidToBeOne(t *testing.T) {
-	config, err := tlsConfig([]byte("secret"))
-	require.NoError(t, err)
-	config.NextProtos = []string{"h2"}
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer func() { _ = l.Close() }()
-	_, peers := split(l)
-	go func() {
-		if conn, err := peers.Accept(); err == nil {
-			_ = tls.Server(conn, config).Handshake()
-			_ = conn.Close()
-		}
-	}()
-	_, err = start(t, 1, "secret").ask(t, commit.Writer{Node: 2, Addr: l.Addr().String()}, "hello")
-	require.ErrorIs(t, err, ErrUnreachable)
-	require.ErrorContains(t, err, "another release")
 }
