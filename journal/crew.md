@@ -84,3 +84,7 @@ If it can reach none, it flushes by itself.
 If a whole commit is late, or its flusher dies, its writes go again through another flusher or a spare lane. That is just like a client's retry, and [counts once](../docs/architecture.md#counting-once).
 Writes wait in bounded buffers, and a tenant that has filled its part gets 503.
 [That was traced later](saturation.md).
+
+## How far a sender reaches in an outage
+
+Each flusher that a write was late at had added one to the sender's reach, beyond its bound. So 22 to 26 of 30 ingesters tried to open lanes, and the test of that, which allows 24, failed about once in 25 runs. Those now count toward the bound, and it was 20 in each of 24 runs.

@@ -35,7 +35,17 @@ The squeezed core bears 300 to 410 writes a second, since the machine's speed va
 | Writes given up | 0, 0 | 0, 0 | 401, 0 | 0, 0 |
 
 So here no change shows a gain in goodput. **The faster growth was not kept,** since it had the only run that gave writes up.
-The budget was kept, since it halves the work that is done twice. A resend past a silent flusher had been free, and on a full machine every flusher is silent. The last column was not run without the faster growth.
+The budget was kept, since it halves the work that is done twice. A resend past a silent flusher had been free, and on a full machine every flusher is silent.
+
+A later build, without the faster growth, lost 70% of the core. That left room for 240 to 300 writes a second. These are three rounds by turns:
+
+| | Without the budget | With it |
+|---|---|---|
+| Writes a second in the squeeze | 150, 119, 159 | 151, 280, 138 |
+| Writes sent to a second flusher | 1,158, 1,434, 2,304 | 444, 1,065, 477 |
+| Writes given up | 939, 1,818, 1,100 | 964, 308, 1,473 |
+
+**So in a deep shortage, goodput is still only about 55% of capacity.** All six ran at capacity as soon as the core was back, and refused nothing 8 to 14 s later.
 
 Building a segment now waits for no core behind the node's own decoding. Its gain was not measured, since the kernel's queue hid it: a build of 2 ms took 50 to 130 in the squeeze.
 

@@ -27,7 +27,7 @@ The sizes of formats and the estimates of what something costs are left out. The
 | Taking over | `cluster` | There are 8 standbys, and the nth steps in when the checkpoint has stood still for n times **5 s**. A node that shuts down waits twice that for its successors. The leader reads the stored roster as often, and asks an absent node for its roster twice a second. A request for that may take 5 s and fail twice, and a node's wait to ask again doubles up to 5 times. Nodes that have lost the leader spread their requests over 5 ms for each member. While 16 lanes or more are silent, each standby after the first waits 30 s for every one before it |
 | Placement | `cluster/placement` | A shard has 2 owners, and a lost one keeps its place for **3 min**. An owner that has yet to load 1.2 times its share of a signal's bytes, or 2 more than its share of the shards, hands those shards on. Replicas move, 3 at a time to one node, when a node is 1/8 from the mean, or 1/4 within a minute of a change. A shard splits at 1.2 times a node's share of the bytes or 0.4 of its cost, up to 4 a node. From twice that it is cut into up to 16 parts, even during a recovery, unless 1/8 of all shards are loading then. A replica that is half loaded stays where it is. The last 1/8 of the shards to load are raced by their other owners. One that is 150 epochs behind is not waited for. Costs under 0.02 cores, 32 MiB or 256 KiB of recent writes split nothing and weigh less, and those under a 256th of that are ignored |
 | Checkpoints | `compact`, `catalog` | One is written every **2 s**, and a lane is fenced after 12 s of silence. Ingesters read about every third. A node reads it at most every 50 ms, for 30 s at most, and checks the slots if it has not for 10 s. An epoch has about 32 commits of a lane, and a checkpoint adds 900 epochs at most. It keeps 32 terms, and puts what passes 4,096 positions in pages, which are read 32 at once. A check of the slots samples 8 listings and 32 records, and passes 16 pages of delete markers. A closed lane is retired after 10 checkpoints. Writes are refused at a backlog of 1,800 epochs |
-| Flushes | `ingest`, `cluster/placement` | They come every **`--flush-interval`**, or up to 5 times as often. By default that is 100 ms, and up to 650 ms after 30 flushes of under 128 KiB. A flusher saves up 150 hurried flushes, and earns one each 10 s. A crew has a flusher for each **42 MB/s** or 45% of a link, but for links no more than it has hosts, and changes when it is a fifth off, or less if a large one shrinks. A flusher declines writes at 1.5 segments of backlog, or when its commits are late, and is then passed over for up to 3 s. Senders that wait for it are let go 2 ms apart. A sender tries the crew and 2 spares. While one of those cannot commit, it tries one more each 500 ms, up to 15. The first 2 spares keep lanes open. Any other keeps them for 2 min after it was handed a write, and for 5 s after its own. After a commit has timed out, a lane is ended only if its record is still stuck 1 s after the bucket has answered again |
+| Flushes | `ingest`, `cluster/placement` | They come every **`--flush-interval`**, or up to 5 times as often. By default that is 100 ms, and up to 650 ms after 30 flushes of under 128 KiB. A flusher saves up 150 hurried flushes, and earns one each 10 s. A crew has a flusher for each **42 MB/s** or 45% of a link, but for links no more than it has hosts, and changes when it is a fifth off, or less if a large one shrinks. A flusher declines writes at 1.5 segments of backlog, or when its commits are late, and is then passed over for up to 3 s. Senders that wait for it are let go 2 ms apart. A sender tries the crew and 2 spares. While one of those cannot commit, it tries one more each 500 ms, up to 17 with those that are late. The first 2 spares keep lanes open. Any other keeps them for 2 min after it was handed a write, and for 5 s after its own. After a commit has timed out, a lane is ended only if its record is still stuck 1 s after the bucket has answered again |
 | Segments | `ingest`, `bucket` | A segment is what its link carries in **200 ms**: 1 MiB at first, and at least 128 KiB. A flusher has 4 on their way. Each put is sent √(400 ms / interval) times, from 1 to 4, and [fewer on a quick store](store-delays.md). In a crew of one, a record gets one more if its segment took 1.2 usual puts, and two at 1.6. A segment has none where its puts get under 25 MB/s of the link, nor a small one on a starved node. Copies that end within 1/20 of each other are staggered, but for one call in 15. The link's speed is that of the last 16 puts of over 32 KiB |
 | Late commits | `ingest` | Writes go again after **300 ms**, or 2.5 times the usual time if that is more. A flusher confirms a hand-over a quarter of that time earlier, and at least 100 ms. A starved sender waits 1.5 s for a flusher that answers, stays with the crew and the next two until they fail or are dead, and reaches one further past the unable in 3 s. After 3 lost hand-overs an ingester flushes alone for 3 s. While it is starved, only one that has hung for 3 s and failed is lost. A new ingester holds its writes for up to 3 s until it is listed, or 30 s while it is starved. A write is refused after **15 s**, and new ones once any has waited 6 s. A write of over two segments (the bytes that go up in 400 ms, and at least 2 MiB) is large: it travels apart from the others and beside them, a flusher uploads one at a time, it is not late before its bytes would have gone at 2 MB/s, and its wait refuses only its own tenant. An ingester owes at most 512 KiB of buffered writes. If it still owes any 1 s after SIGTERM, it sets its other uploads aside for them, uploads them beside the registration of a new lane if it has none, and hands them to one more peer every 3 s |
 | Delivery | `delivery` | A reader keeps a new commit for 4 s, and an old one for a minute. A new replica that lacks 128 commits waits up to 12 s for each flush, until it lacks fewer, or 4 min if it is 95 s and 4,096 commits behind. Up to 16 query nodes flush such a backlog, after waiting up to 5 intervals for the metrics. Fetching a new commit may take 3 s. After half of that an old one is also read from the bucket, 128 at a time among all query nodes, or one on each. A busy flusher waits up to 200 ms for its next announcement to settle a commit. Token reads may fetch 4% of the bytes straight from another zone, and save up 8 MiB |

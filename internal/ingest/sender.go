@@ -17,9 +17,9 @@ const (
 	shunFor = health.DeadAfter
 	// checkedAtOnce is how many spares are pinged when a flusher is silent. Nodes fall silent together.
 	checkedAtOnce = 6
-	// While ingesters are unable to commit, one more is tried in each reachEvery, up to maxReach.
+	// While ingesters are unable to commit, one more is tried in each reachEvery and for each that is late, up to maxReach in all.
 	reachEvery = 500 * time.Millisecond
-	maxReach   = 15
+	maxReach   = 17
 	// A new node waits joinWithin to be listed, or starvedJoinWithin while it is short of CPU.
 	joinWithin        = health.DeadAfter
 	starvedJoinWithin = 10 * joinWithin
@@ -110,7 +110,7 @@ func (w *Writer) offer() (mayFlush bool) {
 		}
 		tried++
 		if unable := time.Since(shun.unableSince); !shun.unableSince.IsZero() && unable >= step {
-			reach = max(reach, usual+late+min(int(unable/step), maxReach))
+			reach = max(reach, usual+min(late+int(unable/step), maxReach))
 		} else {
 			able++
 		}
