@@ -53,6 +53,7 @@ func drawMetric(random *rand.Rand, oddEvery int, m pmetric.Metric) {
 	m.SetName(oneOf(random, "http.server.duration", "queue", "queue_total", "9lives", "target_info"))
 	m.SetUnit(oneOf(random, "", "s", "By", "1", "{item}/s"))
 	m.SetDescription(oneOf(random, "", "Says much."))
+	m.Metadata().PutStr("prometheus.type", oneOf(random, "unknown", "info", "counter")) // which names do not depend on so far
 	temporality := oneOf(random, pmetric.AggregationTemporalityCumulative, pmetric.AggregationTemporalityDelta)
 	if random.IntN(4*oddEvery) == 0 {
 		temporality = pmetric.AggregationTemporalityUnspecified
