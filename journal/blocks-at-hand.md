@@ -33,6 +33,9 @@ The first two were weighed and not built. A copy is read through the same functi
 A read that takes 100 ms goes to the bucket. A failed write lowers the size to what is held for a minute, so that new blocks still displace old ones on a full disk.
 Pages of a block that is on the disk are not kept in memory, and neither are its sheets of id filters.
 
+`pail-lab check` gave all its nodes one directory, which the manual forbids. No answer was wrong, but the nodes wrote into one draft, and the check failed on their warnings of damaged copies.
+Each draft now has a name of its own, and a node takes over any copy that it has not found to be damaged.
+
 ## Measured
 
 All times are milliseconds through Loki's HTTP API, on four cores of a machine whose load was about 50. The disk's files were in the kernel's page cache, as were VictoriaLogs'.

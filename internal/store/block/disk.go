@@ -39,11 +39,11 @@ type Disk struct {
 	Live func(ID) (Meta, bool)
 	Log  *slog.Logger
 
-	// copies has the names of the whole files that have not failed.
-	copies  sync.Map
-	bytes   atomic.Int64
-	rejects atomic.Int64
-	reads   chan func()
+	// copies has the names of the whole files that have not failed, and rejected those of the others until they are removed.
+	copies, rejected sync.Map
+	bytes            atomic.Int64
+	rejects          atomic.Int64
+	reads            chan func()
 }
 
 // copyName stands for the bytes of a block, even if the directory has served another store.
@@ -54,8 +54,8 @@ type copyName struct {
 
 const (
 	copyPattern = "%016x-%016x-%08x.pail-block"
-	// draftName is the copy that is being made.
-	draftName = "draft.pail-block"
+	// draftName begins that of a copy which is being made. The rest is random, or nodes that were given one directory would write into one file.
+	draftName = "pail-block-draft-"
 )
 
 func copyOf(m Meta) copyName { return copyName{m.ID, m.TrailerChecksum} }
@@ -126,10 +126,16 @@ func (d *Disk) read(ctx context.Context, m Meta, offset, length int64, verify fu
 }
 
 func (d *Disk) reject(m Meta, why error) {
-	if _, found := d.copies.LoadAndDelete(copyOf(m)); found {
-		d.rejects.Add(1)
-		d.Log.Warn("a copy of a block in --cache-dir is missing or damaged, so the bucket is read instead", "block", m.ID.Key(), "err", why)
+	d.rejected.Store(copyOf(m), nil)
+	if _, found := d.copies.LoadAndDelete(copyOf(m)); !found {
+		return
 	}
+	d.rejects.Add(1)
+	what := "a copy of a block in --cache-dir is damaged, so the bucket is read instead"
+	if errors.Is(why, os.ErrNotExist) {
+		what = "something else has removed a copy of a block from --cache-dir, so the bucket is read instead"
+	}
+	d.Log.Warn(what, "block", m.ID.Key(), "err", why)
 }
 
 func readRange(path string, offset, length int64) ([]byte, error) {

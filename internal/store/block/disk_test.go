@@ -285,3 +285,21 @@ func TestTheLastBlocksThatWereWrittenNeedNoRequest(t *testing.T) {
 	cache.Resize(8 << 20)
 	assert.Zero(t, cache.residents.bytes)
 }
+
+func TestNodesThatWereGivenOneDirectorySpoilNoCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, client := setUp(time.Millisecond)
+		blocks, dir := writeSome(t, newSink(client), 3), t.TempDir()
+		l := newListing()
+		caches := []*Cache{NewCache(client, 1<<30), NewCache(client, 1<<30)}
+		for _, cache := range caches {
+			defer start(cache, l.disk(dir, 1<<30))()
+		}
+		for _, m := range blocks {
+			l.change(func() { l.blocks[m.ID] = m })
+			time.Sleep(time.Second)
+			assert.Zero(t, requestsOf(t, caches[0], m, 0, 1)+requestsOf(t, caches[1], m, 0, 1))
+		}
+		assert.Equal(t, namesOf(blocks...), filesIn(t, dir))
+	})
+}

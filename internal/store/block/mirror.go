@@ -3,11 +3,13 @@ package block
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"pail/internal/base/round"
@@ -34,8 +36,8 @@ type mirror struct {
 	failed    map[copyName]bool
 	room      int64
 	lastRetry time.Time
-	// adopted says that the files of an earlier run have been taken over.
-	adopted bool
+	// started says that the drafts of an earlier run have been removed.
+	started bool
 }
 
 func (m *mirror) run(ctx context.Context) {
@@ -61,7 +63,11 @@ func (m *mirror) run(ctx context.Context) {
 // room, since it serves none right after a start.
 func (m *mirror) plan() {
 	m.changed = m.Changed()
-	present := m.list()
+	present, rejected := m.list(), map[copyName]bool{}
+	for name := range m.rejected.Range {
+		rejected[name.(copyName)] = true
+		m.rejected.Delete(name)
+	}
 	newestFirst := func(a, b Meta) int {
 		return cmp.Or(cmp.Compare(b.MaxTime, a.MaxTime), cmp.Compare(a.ID.Lane, b.ID.Lane), cmp.Compare(a.ID.N, b.ID.N))
 	}
@@ -80,8 +86,8 @@ func (m *mirror) plan() {
 	left, held := m.room, int64(0)
 	for i, b := range blocks {
 		name := copyOf(b)
+		isSound := present[name] && !rejected[name]
 		// What fills the last gap would be displaced by every flush, so after the first that does not fit none is fetched.
-		isSound := present[name] && (!m.adopted || m.has(b))
 		if b.Size > left && b.Size <= m.room {
 			served = min(served, i)
 		}
@@ -99,7 +105,7 @@ func (m *mirror) plan() {
 			m.missing = append(m.missing, b)
 		}
 	}
-	m.adopted = true
+	m.started = true
 	m.bytes.Store(held)
 	m.removeUnwanted(present)
 }
@@ -140,8 +146,8 @@ func (m *mirror) list() map[copyName]bool {
 	for _, entry := range entries {
 		if name, ok := parseCopyName(entry.Name()); ok {
 			present[name] = true
-		} else if entry.Name() == draftName && !m.adopted {
-			m.remove(filepath.Join(m.Dir, draftName))
+		} else if strings.HasPrefix(entry.Name(), draftName) && !m.started {
+			m.remove(filepath.Join(m.Dir, entry.Name()))
 		}
 	}
 	return present
@@ -153,7 +159,7 @@ type fromBucket struct{ error }
 var errUnwanted = errors.New("the block is no longer wanted")
 
 func (m *mirror) add(ctx context.Context, b Meta) {
-	draft := filepath.Join(m.Dir, draftName)
+	draft := filepath.Join(m.Dir, draftName+rand.Text())
 	err := m.write(ctx, b, draft)
 	if err == nil {
 		err = os.Rename(draft, m.pathOf(copyOf(b)))
