@@ -135,4 +135,4 @@ The long tests of hazard 24 had been exempt from the guard against starvation, t
 
 `TestAFullTailAnswersTheTenantsThatWriteLittle/caching` failed once in CI, when a flush returned no epoch. With the race detector and 40 copies on 32 cores, it fails 18 of 242 runs, and 26 of 256 at 686565e8.
 So it is older than the flushes without state. A tail that has run out of room tries again after a second. If room came meanwhile, a flush took it for one that keeps up, and waited for it.
-Now it is flushed from the bucket until it has caught up. `TestAFlushDoesNotWaitForATailThatHasOnlyJustGotRoom` always fails without that.
+Now it is flushed from the bucket until it has caught up. `TestAFlushDoesNotWaitForATailThatHasOnlyJustGotRoom` always fails without that. Side by side on five cores, the first test failed 7 of 70 runs before, and none of 61 after.
