@@ -109,7 +109,7 @@ func (l timeline) remoteWrite(r *rig, pods []pod, from, to int) {
 			s.Exemplars = []prompb.Exemplar{{Labels: []prompb.Label{{Name: "by", Value: p.name()}}, Timestamp: s.Samples[0].Timestamp}}
 			request.Timeseries = append(request.Timeseries, s)
 		}
-		request.Metadata = append(request.Metadata, prompb.MetricMetadata{MetricFamilyName: "of_" + p.name(), Help: "about " + p.name()})
+		request.Metadata = append(request.Metadata, prompb.MetricMetadata{MetricFamilyName: "of_" + p.name(), Type: prompb.MetricMetadata_SUMMARY, Help: "about " + p.name()})
 	}
 	body, err := request.Marshal()
 	require.NoError(r, err)

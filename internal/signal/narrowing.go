@@ -23,6 +23,7 @@ import (
 // must keep them under the Narrowing's Key, and a scan must not answer from a summary that counts other rows.
 
 // Matcher is a condition on one label. A row that lacks the label has the empty value, as in Prometheus.
+// OTLP's k8s.pod.name is stored as k8s_pod_name in some signals, so a row that lacks a name is first asked for its PlainName.
 type Matcher struct {
 	Type        labels.MatchType
 	Name, Value string
@@ -70,7 +71,7 @@ func ParseSelector(text string, budget *regex.Budget) (Selector, error) {
 		if m.Name == "" || m.Name == TenantLabel {
 			return nil, refusal.Invalid.Errorf("the selector %.200s cannot choose by the label %q, which no row has", text, m.Name)
 		}
-		if slices.Contains(SenderLabels[:], m.Name) {
+		if slices.Contains(SenderLabels[:], PlainName(m.Name)) {
 			return nil, refusal.Invalid.Errorf("the selector %.200s cannot choose by the label %q, since a series is read from all its senders", text, m.Name)
 		}
 		selector[i] = Matcher{m.Type, m.Name, m.Value}
@@ -134,6 +135,8 @@ func DecodeNarrowing(r *wire.Reader) Narrowing {
 type Filter struct {
 	unions [][][]*regex.Matcher
 	key    string
+	// plain has the PlainName of each name that is not its own. No index can judge a matcher of such a name.
+	plain map[string]string
 }
 
 // Compile returns nil if n is empty. The context's task pays for the regular expressions.
@@ -142,7 +145,7 @@ func (n Narrowing) Compile(ctx context.Context) (*Filter, error) {
 		return nil, nil
 	}
 	budget := regex.OfTask(ctx)
-	f := &Filter{unions: make([][][]*regex.Matcher, len(n)), key: n.Key()}
+	f := &Filter{unions: make([][][]*regex.Matcher, len(n)), key: n.Key(), plain: map[string]string{}}
 	for i, union := range n {
 		f.unions[i] = make([][]*regex.Matcher, len(union))
 		for j, selector := range union {
@@ -152,6 +155,9 @@ func (n Narrowing) Compile(ctx context.Context) (*Filter, error) {
 					return nil, err
 				}
 				f.unions[i][j] = append(f.unions[i][j], compiled)
+				if plain := PlainName(m.Name); plain != m.Name {
+					f.plain[m.Name] = plain
+				}
 			}
 		}
 		if name, values := valuesOfOneLabel(f.unions[i]); values != nil {
@@ -193,7 +199,7 @@ func (f *Filter) Key() string {
 // Required returns matchers that every admitted row passes, so that a scan can use its indexes and its shortcuts.
 // If they are enough, no other row passes them all, and it need not ask Admits.
 func (f *Filter) Required() (matchers []*regex.Matcher, enough bool) {
-	enough = true
+	enough = len(f.plain) == 0
 	for _, union := range f.unions {
 		if len(union) == 1 {
 			matchers = append(matchers, union[0]...)
@@ -201,11 +207,14 @@ func (f *Filter) Required() (matchers []*regex.Matcher, enough bool) {
 			enough = false
 		}
 	}
-	return matchers, enough
+	return slices.DeleteFunc(matchers, func(m *regex.Matcher) bool { return f.plain[m.Name] != "" }), enough
 }
 
 // Alternatives returns selectors of which a row that passes Required must pass one, and need pass no more. It is nil if there are none such.
 func (f *Filter) Alternatives() (selectors [][]*regex.Matcher) {
+	if len(f.plain) > 0 {
+		return nil
+	}
 	for _, union := range f.unions {
 		if len(union) == 1 {
 			continue
@@ -228,8 +237,13 @@ func (f *Filter) Admits(ctx context.Context, valueOf func(name string) string) (
 		for i := 0; i < len(union) && !taken; i++ {
 			taken = true
 			for j := 0; j < len(union[i]) && taken; j++ {
+				m := union[i][j]
+				value := valueOf(m.Name)
+				if plain, differs := f.plain[m.Name]; differs && value == "" {
+					value = valueOf(plain)
+				}
 				var err error
-				if taken, err = union[i][j].Matches(ctx, valueOf(union[i][j].Name)); err != nil {
+				if taken, err = m.Matches(ctx, value); err != nil {
 					return false, err
 				}
 			}

@@ -15,7 +15,7 @@ import (
 func TestAFilterAndItsShortcutsAdmitWhatPrometheusMatches(t *testing.T) {
 	values := rapid.SampledFrom([]string{"", "x", "y", "x.", "xy", "x|y", "(?i)X", ".+"})
 	matcher := rapid.Custom(func(t *rapid.T) Matcher {
-		return Matcher{labels.MatchType(rapid.IntRange(0, 3).Draw(t, "type")), rapid.SampledFrom([]string{"a", "b"}).Draw(t, "name"), values.Draw(t, "value")}
+		return Matcher{labels.MatchType(rapid.IntRange(0, 3).Draw(t, "type")), rapid.SampledFrom([]string{"a", "b", "c.d"}).Draw(t, "name"), values.Draw(t, "value")}
 	})
 	selector := rapid.Map(rapid.SliceOfN(matcher, 1, 2), func(s []Matcher) Selector { return s })
 	union := rapid.Map(rapid.SliceOfN(selector, 1, 3), func(u []Selector) Union { return u })
@@ -26,9 +26,14 @@ func TestAFilterAndItsShortcutsAdmitWhatPrometheusMatches(t *testing.T) {
 		require.NoError(t, err)
 		for range 20 {
 			row := labels.FromStrings("a", values.Draw(t, "a"), "b", values.Draw(t, "b"))
+			sent := values.Draw(t, "c.d")
+			asSent := labels.NewBuilder(row).Set("c.d", sent).Labels()
+			row = labels.NewBuilder(row).Set(rapid.SampledFrom([]string{"c.d", "c_d"}).Draw(t, "stored as"), sent).Labels()
 			want := !slices.ContainsFunc(n, func(u Union) bool {
 				return !slices.ContainsFunc(u, func(s Selector) bool {
-					return !slices.ContainsFunc(s, func(m Matcher) bool { return !labels.MustNewMatcher(m.Type, m.Name, m.Value).Matches(row.Get(m.Name)) })
+					return !slices.ContainsFunc(s, func(m Matcher) bool {
+						return !labels.MustNewMatcher(m.Type, m.Name, m.Value).Matches(asSent.Get(m.Name))
+					})
 				})
 			})
 			passes := func(matchers []*regex.Matcher) bool {

@@ -481,6 +481,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [metrics-7](metrics-7-slow-senders-become-one.md): an instant query shows one of two slow senders
 - [metrics-8](metrics-8-a-dead-sender-counts-in-a-graph.md): a graph counts a dead process beside its successor
 - [metrics-9](metrics-9-a-renamed-scope-counts-twice.md): a restart with a renamed scope counts twice
+- [narrow-1](narrow-1-a-dotted-name-hid-only-spans.md): a selector with a dotted name hid spans, and showed the same team's lines and series
+- [narrow-2](narrow-2-metadata-of-a-similar-name.md): a narrowed reader saw the metadata of another team's metric with a similar name
 - [operator-1, restore-4](operator-1-a-lift-never-ends.md): a deletion could not be lifted while its rows kept coming
 - [operator-11](operator-11-repair-blames-a-bad-link.md): repair gave up a sound block whose replies were damaged on their way
 - [operator-12](operator-12-holes-are-filled-slowly.md): after a restore and a repair, reads failed for two minutes

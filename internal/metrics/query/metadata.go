@@ -7,11 +7,18 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"pail/internal/metrics/chunk"
 	"pail/internal/metrics/series"
 )
 
-// familySuffixes end the names of series whose metadata may be sent under the name without them.
-var familySuffixes = []string{"", "_total", "_bucket", "_sum", "_count", "_created", "_info", "_gsum", "_gcount"}
+// familySuffixes end the names of the series of each type, whose metadata may be sent under the name without them.
+var familySuffixes = map[model.MetricType][]string{
+	model.MetricTypeCounter:        {"_total", "_created"},
+	model.MetricTypeHistogram:      {"_bucket", "_sum", "_count", "_created"},
+	model.MetricTypeGaugeHistogram: {"_bucket", "_sum", "_count", "_gsum", "_gcount"},
+	model.MetricTypeSummary:        {"_sum", "_count", "_created"},
+	model.MetricTypeInfo:           {"_info"},
+}
 
 // Metadata returns, in order, each distinct description of matching metrics: a
 // name with the labels that package chunk gives to metadata.
@@ -44,7 +51,7 @@ func (c Client) narrowedMetadata(ctx context.Context, m Match) (shown []labels.L
 			_, seen := families[string(series.AppendFamily(nil, set.Get(model.MetricNameLabel)+suffix, set.Get(model.JobLabel)))]
 			return seen
 		}
-		if slices.ContainsFunc(familySuffixes, isSeen) {
+		if isSeen("") || slices.ContainsFunc(familySuffixes[model.MetricType(set.Get(chunk.TypeLabel))], isSeen) {
 			shown = append(shown, labels.NewBuilder(set).Del(model.JobLabel).Labels())
 		}
 	}
