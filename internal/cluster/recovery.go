@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +24,8 @@ import (
 //  4. Once no shard is loading, it merges.
 //
 // The later steps take several times the work of the first, and share the bucket, the links and often the cores with it.
-// A flush that memory or a new replica waits for is never put off.
+// A flush that memory or a new replica waits for is never put off. The second replica of a shard that has refused scans
+// waits only for this node's own work: the first is full, so its flushes stay late until it has that help.
 //
 // The order holds for as long after the node's start as a lost node keeps its place, and its first step comes only once.
 // So a shard that keeps falling behind, or never serves, does not stop the others' upkeep.
@@ -33,6 +35,8 @@ type recovery struct {
 	served atomic.Bool
 	// whole means that it has seen none loading either. Later loads are the leader's splits and moves, which may be urgent.
 	whole atomic.Bool
+	// full has, as its keys, the shardID of each shard that has refused this node a scan while the order held.
+	full sync.Map
 }
 
 // situation is what the order goes by.
@@ -69,6 +73,12 @@ func (c *Cluster) recovers() bool { return c.recovery.lasts() && !c.apart(c.Cata
 
 func (r *recovery) lasts() bool { return !r.whole.Load() && time.Since(r.began) <= placement.AbsentFor }
 
+func (r *recovery) noteFull(kind signal.Kind, span keys.Range) {
+	if r.lasts() {
+		r.full.LoadOrStore(shardID{kind, span.Lo}, nil)
+	}
+}
+
 // observe ends the recovery if a roster has this node serving, and every shard served and not loading.
 func (r *recovery) observe(roster *catalog.Roster, self commit.NodeID) {
 	if r.whole.Load() {
@@ -104,7 +114,11 @@ func (r *recovery) putsOffFlushes(now situation) bool {
 }
 
 func (r *recovery) putsOff(now situation, kind signal.Kind, span keys.Range) bool {
-	if some, _ := r.firstLoads(now); some || now.late(kind, span) {
+	some, own := r.firstLoads(now)
+	if _, full := r.full.Load(shardID{kind, span.Lo}); full {
+		return own || now.starved || now.readsWait
+	}
+	if some || now.late(kind, span) {
 		return true
 	}
 	for k, shards := range now.roster.Shards {

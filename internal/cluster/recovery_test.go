@@ -96,3 +96,27 @@ func TestANewQueryNodeFlushesOnceItsOwnShardsAreServed(t *testing.T) {
 	now.starved = true
 	require.True(t, r.putsOffFlushes(now), "the other may need the same cores")
 }
+
+func TestAFullShardGetsItsSecondReplicaThoughItsFlushesAreLate(t *testing.T) {
+	const self, other commit.NodeID = 1, 2
+	hot, cold, unserved := keys.One(0), keys.One(1), keys.One(2)
+	roster := new(catalog.Roster)
+	roster.Shards[signal.Metrics] = []catalog.Replicas{
+		{Keys: hot, Serving: []commit.NodeID{other}, Loading: []commit.NodeID{self}},
+		{Keys: cold, Serving: []commit.NodeID{other}, Loading: []commit.NodeID{self}},
+		{Keys: unserved, Loading: []commit.NodeID{other}},
+	}
+	r := &recovery{began: time.Now()}
+	now := situation{roster: roster, self: self, late: func(signal.Kind, keys.Range) bool { return true }}
+	require.True(t, r.putsOff(now, signal.Metrics, hot))
+
+	r.noteFull(signal.Metrics, hot)
+	require.False(t, r.putsOff(now, signal.Metrics, hot))
+	require.True(t, r.putsOff(now, signal.Metrics, cold))
+
+	now.readsWait = true
+	require.True(t, r.putsOff(now, signal.Metrics, hot), "a node that is full itself is no help")
+	now.readsWait = false
+	roster.Shards[signal.Metrics][2].Loading[0] = self
+	require.True(t, r.putsOff(now, signal.Metrics, hot), "reads have no replica at all of its own first shards")
+}

@@ -54,6 +54,7 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) ([]byte, error) {
 			})
 		}
 		if len(nodes) == 0 && full {
+			c.recovery.noteFull(req.Kind, c.Catalog.Roster().Replicas(req.Kind, req.Keys).Keys)
 			return nil, sched.ErrFull
 		}
 		if len(nodes) == 0 {

@@ -226,3 +226,28 @@ func TestAfterALossOnlyTheShardsOfASlowOrFullSurvivorGetAnotherReplica(t *testin
 		w.requireWhole(t)
 	}
 }
+
+// Scans that find no replica choose a node by a hash before the leader has, and several may choose the same.
+func TestShardsThatLostBothOwnersAreNotAllLeftToTheNodeThatScansChose(t *testing.T) {
+	w := newWorld(24, 3)
+	w.heat()
+	w.settle(t)
+	orphans := w.roster.Shards[signal.Metrics][:4]
+	for _, s := range orphans {
+		w.kill(s.Owners...)
+	}
+	chosen := w.nodes[0].Node
+	for i, s := range orphans {
+		orphans[i].Serving, orphans[i].Loading = nil, []commit.NodeID{chosen}
+		w.progress[fmt.Sprint(chosen, signal.Metrics, s.Keys)] = 0.1
+	}
+	lost := slices.Clone(orphans)
+	w.slow = func(_ commit.NodeID, r keys.Range) bool {
+		return slices.ContainsFunc(lost, func(s catalog.Replicas) bool { return s.Keys == r })
+	}
+	for range 3 {
+		w.round()
+		kept := slices.DeleteFunc(slices.Clone(w.roster.Shards[signal.Metrics][:4]), func(s catalog.Replicas) bool { return s.Loading[0] != chosen })
+		require.Len(t, kept, 2, "to move another would lose more work than it saves")
+	}
+}
