@@ -182,3 +182,24 @@ Each was measured on four or five cores. The questions, for a run of eight minut
 
 1. What do they gain at the fleet's size, in cores and in the wait?
 2. Does a lost zone or a lost third still give writes up? Only machines of uneven speed have shown that.
+
+The run took 89 core-hours, with 355f3c26, on another mix of processors. Hosts stole about 12%, and 70% of one ingesters' machine for a minute.
+All 1,053,760 answers were right, and the audits ended. **No write was given up,** but 5,906 reads were.
+
+| Seconds | What happened | Write then read, p99 of each 10 s, ms |
+|---|---|---|
+| 0 to 20 | A cold start, in which the writes were now quick and the reads not | 5,933 and 1,215 |
+| 20 to 190 | Nothing. The nodes took 71 cores | 428 to 1,283 |
+| 190 to 280 | A zone was lost for 40 s | 1,010 at its loss, and 2,850 at its return |
+| 280 to 370 | A third was lost for 40 s | Given up, and under 1,000 after 60 s |
+| 370 to 440 | All query nodes were replaced | Given up, and under 1,000 after 60 s |
+
+The third came 50 s after the zone was back, when many shards still had one replica. So about 65 shards lost their last, where a calm cluster would lose 27. It showed three faults:
+
+1. **One node warmed three shards of metrics for 46 s,** while others had none. Scans had chosen it by a hash, and the leader took a load from a node only for an owner. Now any fit node can relieve one that is no owner.
+2. **The busiest shard had one replica for 80 s,** which refused up to 2,600 scans a second. It was too full to flush, and new nodes put off a second replica while its flushes are late. Now they do not put off one that has refused them a scan.
+3. **The worst calm windows were one slow machine's.** It was not always starved, since some of its cores were idle, so it held writes at its doors for seconds. Now a slow ingester that holds a write sends the next ones elsewhere, if half of its zone is fit.
+
+The questions for a run of nine minutes, with six minutes stored and each fault beginning from calm:
+
+1. How long do a lost third and the replacement of all query nodes take with those mends?

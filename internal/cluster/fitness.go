@@ -53,10 +53,14 @@ func (c *Cluster) aloneCannotCommit() bool {
 	return from > 0 && newest >= from+missedCheckpoints
 }
 
-// Starved returns an error for a client's write that would be better off with another ingester: this one is starved,
-// and at least half of its zone are fit. It still takes one write at a time, for a client that knows no other.
-func (c *Cluster) Starved() error {
-	if s := sched.From(c.life); c.Writer == nil || s.Lateness() < shedAt || !s.Starved() || c.Writer.Idle() {
+// Starved returns an error for a client's write that would be better off with another ingester: this one is slow, and starved or
+// already holding writes back, and at least half of its zone are fit. It still takes one write at a time, for a client that knows no other.
+func (c *Cluster) Starved(tenant string) error {
+	s := sched.From(c.life)
+	if c.Writer == nil || s.Lateness() < shedAt {
+		return nil
+	}
+	if !s.HoldsWrites(tenant) && (!s.Starved() || c.Writer.Idle()) {
 		return nil
 	}
 	roster := c.Catalog.Roster()

@@ -19,7 +19,7 @@ func (n *Node) Cuts(kind signal.Kind) keys.Cuts { return n.catalog.Current().Cut
 
 // Room implements api.Backend.
 func (n *Node) Room(tenant string) error {
-	return cmp.Or(n.catalog.CheckOpen(n.life, tenant), n.cluster.Starved(), n.room(tenant))
+	return cmp.Or(n.catalog.CheckOpen(n.life, tenant), n.cluster.Starved(tenant), n.room(tenant))
 }
 
 func (n *Node) room(tenant string) error {

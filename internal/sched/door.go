@@ -143,6 +143,17 @@ func (s *Scheduler) SlowWrites(tenant string, d time.Duration) {
 	}
 }
 
+// HoldsWrites reports whether any of a tenant's writes is waiting to be admitted.
+func (s *Scheduler) HoldsWrites(tenant string) bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.door(doorKey{priority: Fresh}).callers[tenant]
+	return c != nil && len(c.waiting) > 0
+}
+
 // forgetIdle drops, now and then, the callers that have long sent nothing and the doors that have none.
 func (s *Scheduler) forgetIdle() {
 	now := s.now()

@@ -103,6 +103,19 @@ func TestWritesThatTheQueryNodesCannotIndexAreSlowed(t *testing.T) {
 	})
 }
 
+func TestOnlyTheTenantWhoseWritesWaitIsHeld(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		var offering sync.WaitGroup
+		offering.Go(func() { b.offer("a", 1200, 5*time.Second, 0) })
+		offering.Go(func() { b.offer("b", 5, 5*time.Second, 0) })
+		time.Sleep(4 * time.Second)
+		assert.True(t, b.HoldsWrites("a"))
+		assert.False(t, b.HoldsWrites("b"))
+		offering.Wait()
+		assert.False(t, b.HoldsWrites("a"))
+	})
+}
+
 func TestStuckRequestsDoNotKeepTheirPlaces(t *testing.T) {
 	const capacity = 400
 	withBench(t, 2, func(b *bench) {
