@@ -21,7 +21,7 @@ func (f *inspectFlags) showActivity(ctx context.Context, ask func(context.Contex
 
 type usageCommand struct {
 	inspectFlags
-	Month string `placeholder:"YYYY-MM" help:"The month, in UTC. It is otherwise this one."`
+	Month string `placeholder:"YYYY-MM" help:"Show this month of UTC, and not the last 10 to 20 minutes."`
 }
 
 func (c *usageCommand) Run(ctx context.Context) error {

@@ -24,6 +24,8 @@ func (s *site) eventsIn(text string) []audit.Event {
 	return found.Events
 }
 
+func thisMonth() string { return time.Now().UTC().Format(activity.MonthLayout) }
+
 // summaryOf has the oldest first.
 func summaryOf(events []audit.Event) (lines []string) {
 	for _, e := range events {
@@ -88,7 +90,7 @@ func TestEachChangeIsAnEventThatOnlyItsTenantSeesAndNoneCanDelete(t *testing.T) 
 	s.pail("backup", "--to", backups, "--verify")
 	s.pail("restore", "--from", backups, "--bucket", restored)
 	assert.Equal(t, append(summaryOf(s.eventsIn(all)), "[] bucket pail restore: ok"), summaryOf(s.eventsIn(s.pail("audit", "--json", "--bucket", restored))))
-	assert.Regexp(t, `acme +logs +2 `, s.pail("usage", "--bucket", restored))
+	assert.Regexp(t, `acme +logs +2 `, s.pail("usage", "--month", thisMonth(), "--bucket", restored))
 	s.pail("fsck", "--bucket", restored)
 }
 
@@ -111,11 +113,11 @@ func TestUsageAndQueriesOutlastTheirNodes(t *testing.T) {
 	require.Equal(t, "{}", s.send(nodes[1]+"/v1/logs", s.logs("second"), bearer(apple)...).body)
 	s.send(nodes[1]+"/api/v1/query?query=up%7B", "", bearer(apple)...)
 	require.NoError(t, s.cluster.Nodes()[1].Terminate(t.Context()))
-	assert.Regexp(t, `(?s)apple +metrics +2 .* 1 of 50 .*apple +logs +3 +0 +shop`, s.pail("usage"), "with no node")
+	assert.Regexp(t, `(?s)apple +metrics +2 .* 1 of 50\n.*apple +logs +3 +0 +shop`, s.pail("usage", "--month", thisMonth()), "with no node")
 
 	node := s.serve()
 	var usage activity.Usage
-	require.NoError(t, json.Unmarshal([]byte(s.send(node+"/api/v1/usage?month="+time.Now().UTC().Format("2006-01"), "", bearer(apple)...).body), &usage))
+	require.NoError(t, json.Unmarshal([]byte(s.send(node+"/api/v1/usage?month="+thisMonth(), "", bearer(apple)...).body), &usage))
 	for _, u := range usage.Tenants {
 		if u.Signal == "logs" {
 			assert.Equal(t, []int64{3, 2}, []int64{u.Rows, u.Queries})

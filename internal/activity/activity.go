@@ -1,5 +1,5 @@
 // Package activity knows what tenants are doing: which queries are running, and what each tenant
-// and service has used and been refused in each month.
+// and service has used and been refused, lately and in each month.
 //
 // Every node keeps a Book of the requests that clients sent to it, in bounded memory, and stores it now and then.
 // An Inspector adds up the books of a cluster and those that are stored, and sees only the tenants that it is for.
@@ -50,7 +50,10 @@ func (b *Book) Answer(inquiry *calls.Inquiry) *calls.Activity {
 		return b.stop(inquiry, wanted.Stop)
 	case *calls.Inquiry_UsageSince:
 		b.noteSeries()
-		return &calls.Activity{Usage: b.usage.of(inquiry, time.Unix(wanted.UsageSince, 0))}
+		return &calls.Activity{Usage: b.usage.since(inquiry, time.Unix(wanted.UsageSince, 0))}
+	case *calls.Inquiry_UsageInMonth:
+		b.noteSeries()
+		return &calls.Activity{Usage: b.usage.inMonth(inquiry, time.Unix(wanted.UsageInMonth, 0))}
 	}
 	return b.list(inquiry)
 }

@@ -148,11 +148,30 @@ func linesOf(service string, rows int) signal.Write {
 	return signal.Write{Kind: signal.Logs, Rows: rows, Services: signal.Services{{Name: service, Rows: rows}}}
 }
 
-func usageOf(t *testing.T, i Inspector) []*calls.TenantUsage {
-	usage, err := i.Usage(t.Context(), "")
+func usageOf(t *testing.T, i Inspector) []*calls.TenantUsage { return usageIn(t, i, "") }
+
+func usageIn(t *testing.T, i Inspector, month string) []*calls.TenantUsage {
+	usage, err := i.Usage(t.Context(), month)
 	require.NoError(t, err)
 	require.Empty(t, usage.Silent)
 	return usage.Tenants
+}
+
+func TestUsageCoversTwoPeriodsOnEveryNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 2)
+		f[0].Wrote("apple", linesOf("shop", 1), nil)
+		time.Sleep(periodLength)
+		f[0].Wrote("apple", linesOf("shop", 10), nil)
+		f[1].Wrote("apple", linesOf("shop", 100), nil)
+		f[1].Wrote("apple", linesOf("shop", 7), context.Canceled)
+		usage := usageOf(t, f.inspector("apple"))[0]
+		assert.Equal(t, []int64{111, 111, 0}, []int64{usage.Rows, usage.Services[0].Rows, usage.RefusedRows})
+		time.Sleep(periodLength)
+		assert.EqualValues(t, 110, usageOf(t, f.inspector("apple"))[0].Rows)
+		time.Sleep(periodLength)
+		assert.Empty(t, usageOf(t, f.inspector()))
+	})
 }
 
 func TestAFloodOfNamesIsCountedInBoundedRoom(t *testing.T) {

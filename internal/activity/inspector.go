@@ -143,23 +143,29 @@ func (i Inspector) Stop(ctx context.Context, id string) (Queries, error) {
 	return Queries{Queries: stopped.Queries}, nil
 }
 
-// Usage is that of one month.
+// Usage is what was counted from some time on.
 type Usage struct {
-	Since   time.Time            `json:"since"`
+	Since time.Time `json:"since"`
+	// Month is empty for the usage of the last minutes.
+	Month   string               `json:"month,omitempty"`
 	Tenants []*calls.TenantUsage `json:"tenants"`
-	// Silent are the nodes that did not answer. Only what they have stored is counted.
+	// Silent are the nodes that did not answer. A month has only what they have stored.
 	Silent []string `json:"silent_nodes,omitempty"`
 	// Damaged has the keys of the objects whose counts are missing.
 	Damaged []string `json:"damaged,omitempty"`
 }
 
-// Usage adds up a month, which is this one if it is empty. A node's answer takes the place of what it has stored.
-func (i Inspector) Usage(ctx context.Context, month string) (Usage, error) {
-	since, err := time.Parse(MonthLayout, cmp.Or(month, time.Now().UTC().Format(MonthLayout)))
-	if err != nil {
-		return Usage{}, refusal.Invalid.Errorf("the month is %.50q: give one such as 2027-01", month)
+// Usage adds up a month, in which a node's answer takes the place of what it has stored.
+// If month is empty, it adds up the running nodes' present period and the one before, and does not need the bucket.
+func (i Inspector) Usage(ctx context.Context, month string) (usage Usage, err error) {
+	usage = Usage{Since: time.Now().Truncate(periodLength).Add(-periodLength).UTC(), Month: month}
+	inquiry := &calls.Inquiry{Wanted: &calls.Inquiry_UsageSince{UsageSince: usage.Since.Unix()}}
+	if month != "" {
+		if usage.Since, err = time.Parse(MonthLayout, month); err != nil {
+			return Usage{}, refusal.Invalid.Errorf("the month is %.50q: give one such as 2027-01", month)
+		}
+		inquiry.Wanted = &calls.Inquiry_UsageInMonth{UsageInMonth: usage.Since.Unix()}
 	}
-	inquiry := &calls.Inquiry{Wanted: &calls.Inquiry_UsageSince{UsageSince: since.Unix()}}
 	all, silent, err := i.askAll(ctx, inquiry)
 	if err != nil {
 		return Usage{}, err
@@ -168,13 +174,16 @@ func (i Inspector) Usage(ctx context.Context, month string) (Usage, error) {
 	for _, part := range all.Usage {
 		sums.add(part)
 	}
-	damaged, err := i.addStored(ctx, sums, inquiry, all.answered)
-	return Usage{since, sums.sorted(), silent, damaged}, err
+	if month != "" {
+		usage.Damaged, err = i.addStored(ctx, sums, inquiry, all.answered)
+	}
+	usage.Tenants, usage.Silent = sums.sorted(), silent
+	return usage, err
 }
 
 // addStored adds the objects of the nodes that have not answered.
 func (i Inspector) addStored(ctx context.Context, sums totals, inquiry *calls.Inquiry, answered []commit.NodeID) (damaged []string, err error) {
-	month := time.Unix(inquiry.GetUsageSince(), 0).UTC()
+	month := time.Unix(inquiry.GetUsageInMonth(), 0).UTC()
 	entries, err := i.Client.ListTwice(ctx, monthFolder(month))
 	if err != nil {
 		return nil, fmt.Errorf("list the stored usage: %w", err)

@@ -71,7 +71,10 @@ func (b *Book) Track(ctx context.Context, q signal.Query, read func(context.Cont
 		err = errStopped
 	}
 	payer, spent := r.cost()
-	b.usage.accountOf(payer, q.Kind).read(spent, err)
+	b.usage.count(payer, q.Kind, func(a *account) bool {
+		a.read(spent, err)
+		return true
+	})
 	if q.Asked != nil {
 		q.Asked.Spend(spent)
 	}

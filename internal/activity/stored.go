@@ -90,7 +90,7 @@ func (b *Book) Run(ctx context.Context, members func() int, passed func() time.T
 // Store puts in the bucket all that only this node knows.
 func (b *Book) Store(ctx context.Context) error {
 	b.noteSeries()
-	for _, p := range b.usage.all() {
+	for _, p := range b.usage.allMonths() {
 		if err := b.storeUsage(ctx, p); err != nil {
 			return fmt.Errorf("store the usage: %w", err)
 		}
@@ -99,7 +99,7 @@ func (b *Book) Store(ctx context.Context) error {
 }
 
 // storeUsage puts conditionally, so that a copy of an earlier put which lands late takes no count back.
-func (b *Book) storeUsage(ctx context.Context, p *period) (err error) {
+func (b *Book) storeUsage(ctx context.Context, p *month) (err error) {
 	p.storing.Lock()
 	defer p.storing.Unlock()
 	if !p.changed.Swap(false) {
@@ -110,7 +110,7 @@ func (b *Book) storeUsage(ctx context.Context, p *period) (err error) {
 			p.changed.Store(true)
 		}
 	}()
-	object, err := encodeUsage(b.usage.of(&calls.Inquiry{EveryTenant: true}, p.began))
+	object, err := encodeUsage(b.usage.copies(&calls.Inquiry{EveryTenant: true}, &p.period))
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package activity
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -14,6 +15,9 @@ import (
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
 )
+
+// firstMonth is that in which a synctest begins.
+const firstMonth = "2000-01"
 
 func rowsIn(t *testing.T, i Inspector, month string) (rows int64) {
 	usage, err := i.Usage(t.Context(), month)
@@ -35,9 +39,9 @@ func TestUsageCountsOnceWhetherANodeAnswersOrNotAndByMonth(t *testing.T) {
 		}
 		f[1].Wrote("apple", linesOf("shop", 100), nil)
 		f[1].Wrote("apple", linesOf("shop", 7), context.Canceled)
-		usage := usageOf(t, f.inspector("apple"))[0]
+		usage := usageIn(t, f.inspector("apple"), firstMonth)[0]
 		assert.Equal(t, []int64{111, 111, 0}, []int64{usage.Rows, usage.Services[0].Rows, usage.RefusedRows})
-		assert.EqualValues(t, 11, rowsIn(t, fleet{f[0], nil}.inspector("apple"), ""), "what a silent node has stored")
+		assert.EqualValues(t, 11, rowsIn(t, fleet{f[0], nil}.inspector("apple"), firstMonth), "what a silent node has stored")
 
 		time.Sleep(31 * 24 * time.Hour)
 		f[1].Wrote("apple", linesOf("shop", 1000), nil)
@@ -45,7 +49,7 @@ func TestUsageCountsOnceWhetherANodeAnswersOrNotAndByMonth(t *testing.T) {
 		restarted, next := f[:1], &Book{Self: commit.Writer{Node: 7}, Client: f[0].Client, Queries: audit.NewBuffer()}
 		next.Wrote("apple", linesOf("shop", 10_000), nil)
 		require.NoError(t, next.Store(t.Context()))
-		for month, want := range map[string]int64{"1999-12": 0, "2000-01": 111, "2000-02": 11_000, "": 11_000} {
+		for month, want := range map[string]int64{"1999-12": 0, "2000-01": 111, "2000-02": 11_000, "": 0} {
 			assert.Equal(t, want, rowsIn(t, restarted.inspector("apple"), month), month)
 		}
 		assert.EqualValues(t, 10_111, rowsIn(t, restarted.inspector(), "2000-01"))
@@ -62,13 +66,13 @@ func TestALostOrDamagedObjectIsNamedAndItsNodeStoresItAgain(t *testing.T) {
 		require.NoError(t, f[1].Store(t.Context()))
 		_, err := f[1].Client.Put(t.Context(), key, []byte("torn"), bucket.Condition{})
 		require.NoError(t, err)
-		usage, err := without.Usage(t.Context(), "")
+		usage, err := without.Usage(t.Context(), firstMonth)
 		require.NoError(t, err)
 		assert.Equal(t, []string{key}, usage.Damaged)
 		for rows := range int64(2) {
 			f[1].Wrote("apple", linesOf("shop", 1), nil)
 			require.NoError(t, f[1].Store(t.Context()))
-			assert.Equal(t, rows+2, rowsIn(t, without, ""))
+			assert.Equal(t, rows+2, rowsIn(t, without, firstMonth))
 			require.NoError(t, f[1].Client.Delete(t.Context(), []string{key}))
 		}
 	})
@@ -82,7 +86,7 @@ func TestThePeakOfSeriesOutlastsItsKeeper(t *testing.T) {
 			require.NoError(t, f[1].Store(t.Context()))
 		}
 		f[0].Series = func() []Series { return []Series{{"apple", 4, 30}} }
-		usage := usageOf(t, f[:1].inspector())[0]
+		usage := usageIn(t, f[:1].inspector(), firstMonth)[0]
 		assert.Equal(t, []int64{15, 20}, []int64{usage.PeakSeries, usage.SeriesLimit})
 	})
 }
@@ -104,7 +108,24 @@ func TestAClusterPutsAboutTwiceASecondAtMostAndAnIdleOneNever(t *testing.T) {
 			assert.InDelta(t, 2*seconds/max(members, 10), busy.Put, 2)
 			time.Sleep(24 * time.Hour)
 			assert.Equal(t, busy, b.Client.Requests())
-			assert.EqualValues(t, seconds, rowsIn(t, Inspector{Client: b.Client, operator: true}, ""))
+			assert.EqualValues(t, seconds, rowsIn(t, Inspector{Client: b.Client, operator: true}, firstMonth))
 		})
 	}
+}
+
+func TestTheLastMinutesNeedNoBucketAndNoRoomInTheMonth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 1)
+		for i := range maxAccounts {
+			f[0].Wrote(fmt.Sprint(i), linesOf("shop", 1), nil)
+		}
+		time.Sleep(2 * periodLength)
+		f[0].Wrote("apple", linesOf("till", 7), nil)
+		usage := usageOf(t, f.inspector())
+		require.Len(t, usage, 1)
+		assert.Equal(t, []string{"apple", "till"}, []string{usage[0].Tenant, usage[0].Services[0].Service})
+		assert.Zero(t, f[0].Client.Requests())
+		assert.Len(t, usageIn(t, f.inspector(), firstMonth), maxAccounts+1)
+		assert.EqualValues(t, maxAccounts+7, rowsIn(t, f.inspector(), firstMonth))
+	})
 }

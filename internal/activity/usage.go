@@ -19,9 +19,11 @@ import (
 )
 
 const (
+	// A node counts in the present period and the one before. They begin by the clock, so all nodes have the same.
+	periodLength = 10 * time.Minute
 	// MonthLayout is how a month is written. A node counts by those of its clock, in UTC.
 	MonthLayout = "2006-01"
-	// Clients choose the names, so these bound a period. One tenant cannot take all the room for services.
+	// Clients choose the names, so these bound a period, and a month. One tenant cannot take all the room for services.
 	maxAccounts        = 5000
 	maxServices        = 20_000
 	maxAccountServices = 2000
@@ -31,17 +33,26 @@ const (
 
 type accountKey struct{ tenant, signal string }
 
-// ledger has the usage of every month in which the process has counted anything. None is dropped, since the clock may come back to it.
+// ledger has the usage of the last two periods, which says what is happening now, and that of each month.
 type ledger struct {
-	mu      sync.Mutex
-	periods []*period
+	mu                sync.Mutex
+	previous, current *period
+	// months has every one in which the process has counted anything. None is dropped, since the clock may come back to it.
+	months []*month
 }
 
-// period is one month.
+// period is what was counted from began until ends.
 type period struct {
 	began, ends time.Time
 	accounts    map[accountKey]*account
 	room        room
+}
+
+func (p *period) has(t time.Time) bool { return p != nil && !t.Before(p.began) && t.Before(p.ends) }
+
+// month is a period that is stored.
+type month struct {
+	period
 	// changed says that the stored object lacks some counts.
 	changed atomic.Bool
 
@@ -54,22 +65,22 @@ func monthOf(t time.Time) time.Time {
 	return time.Date(year, month, 1, 0, 0, 0, 0, time.UTC)
 }
 
-// periodAt needs the lock.
-func (l *ledger) periodAt(now time.Time) *period {
-	for _, p := range slices.Backward(l.periods) {
-		if !now.Before(p.began) && now.Before(p.ends) {
-			return p
+// monthAt needs the lock.
+func (l *ledger) monthAt(now time.Time) *month {
+	for _, m := range slices.Backward(l.months) {
+		if m.has(now) {
+			return m
 		}
 	}
-	p := &period{began: monthOf(now), ends: monthOf(now).AddDate(0, 1, 0), accounts: map[accountKey]*account{}}
-	l.periods = append(l.periods, p)
-	return p
+	m := &month{period: period{began: monthOf(now), ends: monthOf(now).AddDate(0, 1, 0), accounts: map[accountKey]*account{}}}
+	l.months = append(l.months, m)
+	return m
 }
 
-func (l *ledger) all() []*period {
+func (l *ledger) allMonths() []*month {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.Clone(l.periods)
+	return slices.Clone(l.months)
 }
 
 // room counts the services that some accounts have named.
@@ -98,7 +109,6 @@ type account struct {
 	usage    *calls.TenantUsage
 	services map[string]*calls.ServiceUsage // those of usage
 	room     *room
-	changed  *atomic.Bool // of its period
 }
 
 func newAccount(key accountKey, r *room) *account {
@@ -106,11 +116,8 @@ func newAccount(key accountKey, r *room) *account {
 	return &account{usage: usage, services: map[string]*calls.ServiceUsage{}, room: r}
 }
 
-func (l *ledger) accountOf(tenant string, kind signal.Kind) *account {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	p := l.periodAt(time.Now())
-	key := accountKey{tenant, kind.String()}
+// accountOf needs the ledger's lock.
+func (p *period) accountOf(key accountKey) *account {
 	a := p.accounts[key]
 	if a == nil && len(p.accounts) >= maxAccounts {
 		key.tenant = others
@@ -119,20 +126,56 @@ func (l *ledger) accountOf(tenant string, kind signal.Kind) *account {
 	if a == nil {
 		key.tenant = strings.Clone(key.tenant) // it may be part of a long header
 		a = newAccount(key, &p.room)
-		a.changed = &p.changed
 		p.accounts[key] = a
 	}
 	return a
 }
 
-// of returns copies of the accounts that an inquiry covers, in the month that begins at some time.
-func (l *ledger) of(inquiry *calls.Inquiry, month time.Time) (usage []*calls.TenantUsage) {
+// count calls add with the tenant's account in the present period, and with that in the month. add reports whether it has changed anything.
+func (l *ledger) count(tenant string, kind signal.Kind, add func(*account) bool) {
+	now, key := time.Now(), accountKey{tenant, kind.String()}
+	l.mu.Lock()
+	if !l.current.has(now) {
+		began := now.Truncate(periodLength)
+		l.previous, l.current = l.current, &period{began: began, ends: began.Add(periodLength), accounts: map[accountKey]*account{}}
+	}
+	m := l.monthAt(now)
+	recent, monthly := l.current.accountOf(key), m.accountOf(key)
+	l.mu.Unlock()
+	recent.change(add)
+	if monthly.change(add) {
+		m.changed.Store(true)
+	}
+}
+
+func (a *account) change(add func(*account) bool) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return add(a)
+}
+
+// since returns copies of the accounts that an inquiry covers, in the periods from some time on.
+func (l *ledger) since(inquiry *calls.Inquiry, first time.Time) []*calls.TenantUsage {
+	l.mu.Lock()
+	periods := []*period{l.previous, l.current}
+	l.mu.Unlock()
+	return l.copies(inquiry, slices.DeleteFunc(periods, func(p *period) bool { return p == nil || p.began.Before(first) })...)
+}
+
+// inMonth returns those of the month that begins at some time.
+func (l *ledger) inMonth(inquiry *calls.Inquiry, began time.Time) []*calls.TenantUsage {
+	for _, m := range l.allMonths() {
+		if m.began.Equal(began) {
+			return l.copies(inquiry, &m.period)
+		}
+	}
+	return nil
+}
+
+func (l *ledger) copies(inquiry *calls.Inquiry, periods ...*period) (usage []*calls.TenantUsage) {
 	var chosen []*account
 	l.mu.Lock()
-	for _, p := range l.periods {
-		if !p.began.Equal(month) {
-			continue
-		}
+	for _, p := range periods {
 		for key, a := range p.accounts {
 			if covers(inquiry, key.tenant) {
 				chosen = append(chosen, a)
@@ -153,10 +196,13 @@ func (b *Book) Wrote(tenant string, w signal.Write, err error) {
 	if errors.Is(err, context.Canceled) { // the client has hung up, and will send it again
 		return
 	}
-	a := b.usage.accountOf(tenant, w.Kind)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.changed.Store(true)
+	b.usage.count(tenant, w.Kind, func(a *account) bool {
+		a.wrote(w, err)
+		return true
+	})
+}
+
+func (a *account) wrote(w signal.Write, err error) {
 	a.usage.RefusedRows += int64(w.Rejected)
 	if err != nil {
 		a.usage.RefusedWrites[reasonOf(err)]++
@@ -191,9 +237,6 @@ func (a *account) addService(name string, rows, refused int64) {
 }
 
 func (a *account) read(spent sched.Usage, err error) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.changed.Store(true)
 	a.usage.Queries++
 	a.usage.QueryCpuSeconds += spent.CPU.Seconds()
 	a.usage.QueryBlockBytes += spent.BlockBytes
@@ -208,12 +251,7 @@ func (b *Book) noteSeries() {
 		return
 	}
 	for _, s := range b.Series() {
-		a := b.usage.accountOf(s.Tenant, signal.Metrics)
-		a.mu.Lock()
-		if a.raisePeak(s.Active, s.Limit) {
-			a.changed.Store(true)
-		}
-		a.mu.Unlock()
+		b.usage.count(s.Tenant, signal.Metrics, func(a *account) bool { return a.raisePeak(s.Active, s.Limit) })
 	}
 }
 

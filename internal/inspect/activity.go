@@ -43,15 +43,19 @@ type Usage activity.Usage
 // WriteText writes the usage for a person.
 func (u Usage) WriteText(out io.Writer) error {
 	p := report.NewPrinter(out)
-	p.Line("%s, in UTC\n\nTENANT\tSIGNAL\tROWS\tSIZE\tPEAK SERIES\tREFUSED ROWS\tREFUSED WRITES\tQUERIES\tCPU\tBLOCKS READ\tREFUSED QUERIES", u.Since.Format("January 2006"))
+	title := "Since " + u.Since.Format(time.RFC3339)
+	if u.Month != "" {
+		title = u.Since.Format("January 2006") + ", in UTC"
+	}
+	p.Line("%s\n\nTENANT\tSIGNAL\tROWS\tSIZE\tREFUSED ROWS\tREFUSED WRITES\tQUERIES\tCPU\tREFUSED QUERIES\tBLOCKS READ\tPEAK SERIES", title)
 	for _, t := range u.Tenants {
 		series := "-"
 		if t.SeriesLimit > 0 {
 			series = humanize.Comma(t.PeakSeries) + " of " + humanize.Comma(t.SeriesLimit)
 		}
-		p.Line("%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%.1fs\t%s\t%s", t.Tenant, t.Signal, humanize.Comma(t.Rows), humanize.IBytes(uint64(t.Bytes)), series,
+		p.Line("%s\t%s\t%s\t%s\t%s\t%s\t%s\t%.1fs\t%s\t%s\t%s", t.Tenant, t.Signal, humanize.Comma(t.Rows), humanize.IBytes(uint64(t.Bytes)),
 			humanize.Comma(t.RefusedRows), byReason(t.RefusedWrites), humanize.Comma(t.Queries), t.QueryCpuSeconds,
-			humanize.IBytes(uint64(t.QueryBlockBytes)), byReason(t.RefusedQueries))
+			byReason(t.RefusedQueries), humanize.IBytes(uint64(t.QueryBlockBytes)), series)
 	}
 	p.Line("\nTENANT\tSIGNAL\tROWS\tREFUSED ROWS\tSERVICE")
 	for _, t := range u.Tenants {

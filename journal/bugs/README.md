@@ -768,6 +768,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TRA-2](tra-2-a-span-with-a-nan-counted-twice.md): a span with a NaN counted twice if it was sent as protobuf and as JSON
 - [TWR-1](twr-1-a-record-vouched-for-another-server.md): the record of a probe vouched for another server at the same address
 - [TWR-2](twr-2-turns-left-narrow-links-idle.md): senders that waited their turns left narrow links idle
+- [usage-1](usage-1-the-last-minutes-became-the-month.md): `pail usage` answered with the month, where it had promised the last minutes
 - [W12](w12-a-retention-deletes-at-once.md): a mistyped retention deleted nearly everything
 - [W14](w14-an-import-leaves-out-downsampled-blocks.md): an import exited 0 without the time that only downsampled blocks have
 - [W3, team-3](w3-a-deletion-takes-later-rows.md): a deletion drops later rows, and their sender is not told

@@ -35,6 +35,7 @@ type Inquiry struct {
 	//	*Inquiry_Stop
 	//	*Inquiry_UsageSince
 	//	*Inquiry_Buffered
+	//	*Inquiry_UsageInMonth
 	Wanted        isInquiry_Wanted `protobuf_oneof:"wanted"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -127,6 +128,15 @@ func (x *Inquiry) GetBuffered() bool {
 	return false
 }
 
+func (x *Inquiry) GetUsageInMonth() int64 {
+	if x != nil {
+		if x, ok := x.Wanted.(*Inquiry_UsageInMonth); ok {
+			return x.UsageInMonth
+		}
+	}
+	return 0
+}
+
 type isInquiry_Wanted interface {
 	isInquiry_Wanted()
 }
@@ -141,12 +151,17 @@ type Inquiry_Stop struct {
 }
 
 type Inquiry_UsageSince struct {
-	// The start of a month, in Unix seconds.
+	// In Unix seconds.
 	UsageSince int64 `protobuf:"varint,5,opt,name=usage_since,json=usageSince,proto3,oneof"`
 }
 
 type Inquiry_Buffered struct {
 	Buffered bool `protobuf:"varint,6,opt,name=buffered,proto3,oneof"`
+}
+
+type Inquiry_UsageInMonth struct {
+	// The start of a month, in Unix seconds.
+	UsageInMonth int64 `protobuf:"varint,7,opt,name=usage_in_month,json=usageInMonth,proto3,oneof"`
 }
 
 func (*Inquiry_Queries) isInquiry_Wanted() {}
@@ -156,6 +171,8 @@ func (*Inquiry_Stop) isInquiry_Wanted() {}
 func (*Inquiry_UsageSince) isInquiry_Wanted() {}
 
 func (*Inquiry_Buffered) isInquiry_Wanted() {}
+
+func (*Inquiry_UsageInMonth) isInquiry_Wanted() {}
 
 type Activity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -555,7 +572,7 @@ var File_internal_cluster_calls_activity_proto protoreflect.FileDescriptor
 const file_internal_cluster_calls_activity_proto_rawDesc = "" +
 	"\n" +
 	"%internal/cluster/calls/activity.proto\x12\n" +
-	"pail.calls\"\xc3\x01\n" +
+	"pail.calls\"\xeb\x01\n" +
 	"\aInquiry\x12\x18\n" +
 	"\atenants\x18\x01 \x03(\tR\atenants\x12!\n" +
 	"\fevery_tenant\x18\x02 \x01(\bR\veveryTenant\x12\x1a\n" +
@@ -563,7 +580,8 @@ const file_internal_cluster_calls_activity_proto_rawDesc = "" +
 	"\x04stop\x18\x04 \x01(\tH\x00R\x04stop\x12!\n" +
 	"\vusage_since\x18\x05 \x01(\x03H\x00R\n" +
 	"usageSince\x12\x1c\n" +
-	"\bbuffered\x18\x06 \x01(\bH\x00R\bbufferedB\b\n" +
+	"\bbuffered\x18\x06 \x01(\bH\x00R\bbuffered\x12&\n" +
+	"\x0eusage_in_month\x18\a \x01(\x03H\x00R\fusageInMonthB\b\n" +
 	"\x06wanted\"\xbc\x01\n" +
 	"\bActivity\x122\n" +
 	"\aqueries\x18\x01 \x03(\v2\x18.pail.calls.RunningQueryR\aqueries\x12\x1a\n" +
@@ -655,6 +673,7 @@ func file_internal_cluster_calls_activity_proto_init() {
 		(*Inquiry_Stop)(nil),
 		(*Inquiry_UsageSince)(nil),
 		(*Inquiry_Buffered)(nil),
+		(*Inquiry_UsageInMonth)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
