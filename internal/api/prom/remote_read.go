@@ -102,11 +102,13 @@ func (c *call) readRequest() (*prompb.ReadRequest, error) {
 	if body, err := s2.Decode(nil, packed); err != nil || request.Unmarshal(body) != nil {
 		return nil, refusal.Invalid.Errorf("the body is not a remote read request in protobuf and snappy")
 	}
-	isKnown := func(t prompb.ReadRequest_ResponseType) bool {
-		return t == prompb.ReadRequest_SAMPLES || t == prompb.ReadRequest_STREAMED_XOR_CHUNKS
+	// Only HTTP can say that a stream of chunks is whole. In 1.0, which some proxies speak, a reply that is cut ends like any other.
+	cannotSend := func(t prompb.ReadRequest_ResponseType) bool {
+		return t != prompb.ReadRequest_SAMPLES && (t != prompb.ReadRequest_STREAMED_XOR_CHUNKS || !c.r.ProtoAtLeast(1, 1))
 	}
-	if accepted := request.AcceptedResponseTypes; len(accepted) > 0 && !slices.ContainsFunc(accepted, isKnown) {
-		return nil, refusal.Invalid.Errorf("a remote read must accept the response type SAMPLES or STREAMED_XOR_CHUNKS")
+	named := len(request.AcceptedResponseTypes)
+	if request.AcceptedResponseTypes = slices.DeleteFunc(request.AcceptedResponseTypes, cannotSend); named > 0 && len(request.AcceptedResponseTypes) == 0 {
+		return nil, refusal.Invalid.Errorf("a remote read must accept the response type SAMPLES or, over HTTP/1.1 or later, STREAMED_XOR_CHUNKS")
 	}
 	return &request, nil
 }
