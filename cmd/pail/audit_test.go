@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -137,4 +138,33 @@ func TestUsageAndQueriesOutlastTheirNodes(t *testing.T) {
 	assert.Positive(t, own[1].BlockBytes)
 	assert.Positive(t, own[1].ReplyBytes)
 	assert.Len(t, queries(both), 3)
+}
+
+// Objects of events are compressed, so a search of the bucket's bytes would not find it.
+func TestNoEventHasAValueThatWasSearchedFor(t *testing.T) {
+	s := newSite(t)
+	node := s.serve()
+	s.writeAll(node, "hunter2")
+	asked := []string{
+		"/loki/api/v1/query_range?query=" + url.QueryEscape(ofShop+` |= "hunter2"`),
+		"/loki/api/v1/query_range?query=hunter2",
+		"/api/v1/query?query=" + url.QueryEscape(`queue_depth{queue='hunter2'}`),
+		"/api/v1/series?match[]=" + url.QueryEscape("queue_depth{queue=`hunter2`}"),
+		"/tempo/api/search?q=" + url.QueryEscape(`{name="hunter2"}`),
+		"/tempo/api/search?tags=" + url.QueryEscape(`password=hunter2`),
+		"/api/traces?service=shop&tags=" + url.QueryEscape(`{"password":"hunter2"}`),
+	}
+	for _, path := range asked {
+		s.send(node+path, "")
+	}
+	s.send(node+"/loki/api/v1/tail?query=hunter2", "", "Upgrade", "websocket", "Connection", "Upgrade")
+	require.NoError(t, s.cluster.Nodes()[0].Terminate(t.Context()))
+	all := s.pail("audit", "--queries", "--json")
+	assert.NotContains(t, all, "hunter2")
+	var details []string
+	for _, e := range slices.Backward(s.eventsIn(all)) {
+		details = append(details, e.Detail)
+	}
+	require.Greater(t, len(details), len(asked))
+	assert.Equal(t, []string{ofShop + " |= ?", "", "queue_depth{queue=?}", "queue_depth{queue=?}", "{name=?}", "tags", "service tags"}, details[:len(asked)])
 }

@@ -1,11 +1,12 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -65,9 +66,16 @@ func (s *Server) recordQuery(r *http.Request, caller *access.Caller, asked *sign
 	}
 	e.Time = time.Now()
 	e.Outcome = outcome
-	e.Detail, e.Start, e.End = asked.Text, asked.Start, asked.End
+	e.Start, e.End = asked.Start, asked.End
 	e.Seconds = e.Time.Sub(began).Seconds()
 	spent := asked.Spent()
+	switch {
+	case !asked.Ran(): // it may be no query at all, but a password in the wrong field
+	case asked.Text == r.URL.RawQuery: // the route has no language, but only parameters
+		e.Detail = strings.Join(slices.Sorted(maps.Keys(r.Form)), " ")
+	default:
+		e.Detail = audit.Outline(asked.Text)
+	}
 	e.CPUSeconds, e.BlockBytes, e.ReplyBytes = spent.CPU.Seconds(), spent.BlockBytes, spent.ReplyBytes
 	s.Auditor.Queried(&e)
 }
@@ -89,7 +97,7 @@ func (s *Server) audited(route Route, refuse func(http.ResponseWriter, error), h
 		case route.Need == Read:
 			began := time.Now()
 			if r.Header.Get("Upgrade") != "" { // a live tail may last for days, or until the node ends
-				s.recordQuery(r, caller, &signal.Asked{Text: cmp.Or(r.URL.Query().Get("query"), r.URL.RawQuery)}, began, audit.Begun)
+				s.recordQuery(r, caller, &signal.Asked{}, began, audit.Begun)
 			}
 			defer func() {
 				if f.asked != nil {

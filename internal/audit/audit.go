@@ -58,7 +58,7 @@ type Event struct {
 	By string `json:"by,omitempty"`
 	// Subject is the issuer's id for a person.
 	Subject string `json:"subject,omitempty"`
-	// Action is a request's method and path, or a command. Detail has its parameters.
+	// Action is a request's method and path, or a command. Detail has its parameters, or the Outline of its query.
 	Action string `json:"action"`
 	Detail string `json:"detail,omitempty"`
 	// Outcome is a request's status, a command's "ok" or error, or Begun.

@@ -55,6 +55,7 @@ type Asked struct {
 
 	mu    sync.Mutex
 	spent sched.Usage
+	ran   bool
 }
 
 // Spend adds the cost of one read.
@@ -62,6 +63,14 @@ func (a *Asked) Spend(u sched.Usage) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.spent = a.spent.Plus(u)
+	a.ran = true
+}
+
+// Ran reports whether any read has ended, and so whether the text was understood.
+func (a *Asked) Ran() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.ran
 }
 
 // Spent returns the cost of those that have ended.
