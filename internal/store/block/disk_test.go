@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -301,5 +302,22 @@ func TestNodesThatWereGivenOneDirectorySpoilNoCopy(t *testing.T) {
 			assert.Zero(t, requestsOf(t, caches[0], m, 0, 1)+requestsOf(t, caches[1], m, 0, 1))
 		}
 		assert.Equal(t, namesOf(blocks...), filesIn(t, dir))
+	})
+}
+
+func TestAReadCountsItsBytesWhereverTheyAre(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, client := setUp(0)
+		blocks, cache := writeSome(t, newSink(client), 3), NewCache(client, 1<<30)
+		defer start(cache, newListing(blocks[1]).disk(t.TempDir(), 3<<20))()
+		cache.Open(blocks[2]).Hold(span(0, 1<<20))
+		synctest.Wait()
+		for i, where := range []string{"in the bucket", "on the disk", "held in memory"} {
+			ctx, task := sched.New(sched.Config{}).Start(t.Context(), sched.ShortRead, "a")
+			_, err := cache.Open(blocks[i]).Read(ctx, span(0, 700), span(5000, 300))
+			require.NoError(t, err)
+			assert.EqualValues(t, 1000, task.Usage().BlockBytes, where)
+			task.End()
+		}
 	})
 }

@@ -45,7 +45,12 @@ func (r *reader) Remember(memo string, value any, bytes int64) {
 }
 
 func (r *reader) Read(ctx context.Context, spans ...signal.Span) ([][]byte, error) {
+	var read int64
+	for _, span := range spans {
+		read += span.Length
+	}
 	if out := r.cache.resident(r.meta.ID, spans); out != nil {
+		sched.TaskOf(ctx).NoteBytes(read, 0)
 		return out, nil
 	}
 	g := gathering{reader: r, boundary: r.meta.endingOffset()}
@@ -56,13 +61,11 @@ func (r *reader) Read(ctx context.Context, spans ...signal.Span) ([][]byte, erro
 		return nil, err
 	}
 	out := make([][]byte, len(spans))
-	var read int64
 	for i, span := range spans {
 		var err error
 		if out[i], err = g.assemble(ctx, span); err != nil {
 			return nil, err
 		}
-		read += span.Length
 	}
 	sched.TaskOf(ctx).NoteBytes(read, 0)
 	return out, nil
