@@ -4,6 +4,7 @@ package deploy
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -199,4 +200,60 @@ load 1m
 		script += "\neval instant at " + (6*time.Minute + after).String() + " count(" + rule.Expr + ")\n  {} 1\n"
 	}
 	promqltest.RunTest(t, script, promqltest.NewTestEngine(t, false, 0, promqltest.DefaultMaxSamplesPerQuery))
+}
+
+func TestTheAlertsBeforeALimitFireAboveFourFifthsOfIt(t *testing.T) {
+	t.Parallel()
+	pail, _ := launchtest.Binaries(t)
+	bucket := "file://" + t.TempDir()
+	require.NoError(t, exec.Command(pail, "access", "limit", "*", "--series", "100", "--rate", "1000", "--bucket", bucket).Run())
+	cluster := launchtest.Start(t, launch.Config{NodeArgs: []string{"--bucket", bucket}})
+	for range 2 {
+		_, err := cluster.Add(t.Context(), launch.Both)
+		require.NoError(t, err)
+	}
+	rules, written := alerts(t), 0
+	// firing has two real nodes take ten rows of each of some series between them, and returns the alerts if they did that every second.
+	firing := func(series int) (names []string) {
+		before := map[string]float64{}
+		script := "load 1m\n"
+		for _, node := range cluster.Nodes() {
+			for _, s := range scrape(t, node) {
+				before[node.URL+s.String()] = s.value
+			}
+		}
+		for _, node := range cluster.Nodes() {
+			var points []string
+			for i := range 5 * series {
+				written++
+				points = append(points, fmt.Sprintf(`{"timeUnixNano": "%d", "asInt": "1", "attributes": [{"key": "n", "value": {"intValue": "%d"}}]}`,
+					time.Now().Add(time.Duration(written)*time.Millisecond).UnixNano(), i%series))
+			}
+			fetch(t, "POST", node.URL+"/v1/metrics", `{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "a", "gauge": {"dataPoints": [`+strings.Join(points, ",")+`]}}]}]}]}`)
+		}
+		for _, node := range cluster.Nodes() {
+			for _, s := range scrape(t, node) {
+				name, first, step := s.Get("__name__"), s.value, 0.0
+				if strings.HasSuffix(name, "_total") {
+					step = 60 * (s.value - before[node.URL+s.String()])
+				}
+				if strings.HasPrefix(name, "pail_tenant_") {
+					script += fmt.Sprintf("  %s %g+%gx10\n", labels.NewBuilder(s.Labels).Set("job", "pail").Set("instance", node.URL).Labels(), first, step)
+				}
+			}
+		}
+		storage, engine := promqltest.LoadedStorage(t, script), promqltest.NewTestEngine(t, false, 0, promqltest.DefaultMaxSamplesPerQuery)
+		for _, rule := range rules {
+			query, err := engine.NewInstantQuery(t.Context(), storage, nil, rule.Expr, time.Unix(600, 0))
+			require.NoError(t, err)
+			found, err := query.Exec(t.Context()).Vector()
+			require.NoError(t, err)
+			if strings.HasSuffix(rule.Alert, "NearLimit") && len(found) > 0 {
+				names = append(names, rule.Alert+found[0].Metric.String())
+			}
+		}
+		return names
+	}
+	assert.Empty(t, firing(75))
+	assert.Equal(t, []string{`PailSeriesNearLimit{tenant="default"}`, `PailRateNearLimit{tenant="default"}`}, firing(85))
 }
