@@ -27,8 +27,10 @@ const (
 	// A node stores what is new once in as many seconds as the cluster has members, within these bounds. So a cluster of
 	// any size makes about two puts a second at most, and a crash loses about a second of an even load.
 	leastInterval, mostInterval = 10 * time.Second, 5 * time.Minute
-	// expireEvery is how often the leader looks for old events.
+	// expireEvery is how often the leader looks for old events and months.
 	expireEvery = time.Hour
+	// keptYears is how long a month is kept after its end.
+	keptYears = 3
 	// beginTimeout is how long a request's change waits for its record.
 	beginTimeout = 10 * time.Second
 	// maxUsageBytes is more than the names of all accounts and services can take.
@@ -60,7 +62,7 @@ func decodeUsage(object []byte) (*calls.Activity, error) {
 }
 
 // Run stores what is new until ctx ends. A node that has served nobody makes no request.
-// members returns the size of the cluster, and passed a time by which to expire events, or zero if another node does that.
+// members returns the size of the cluster, and passed a time by which to expire events and months, or zero if another node does that.
 func (b *Book) Run(ctx context.Context, members func() int, passed func() time.Time) {
 	stored, expired := time.Now(), time.Now()
 	for {
@@ -77,12 +79,37 @@ func (b *Book) Run(ctx context.Context, members func() int, passed func() time.T
 		}
 		if by := passed(); !by.IsZero() && time.Since(expired) >= expireEvery {
 			expired = time.Now()
-			err = errors.Join(err, audit.Expire(attempt, b.Client, by))
+			err = errors.Join(err, audit.Expire(attempt, b.Client, by), b.expireUsage(attempt, by))
 		}
 		cancel()
 		if err != nil && ctx.Err() == nil {
 			b.Log.Warn("cannot keep the record of usage and queries, and will try again", "err", err)
 			round.Sleep(ctx, leastInterval)
+		}
+	}
+}
+
+// expireUsage deletes the months that had ended keptYears before a time that has passed. A listing has the oldest first.
+func (b *Book) expireUsage(ctx context.Context, passed time.Time) error {
+	horizon := monthOf(passed).AddDate(-keptYears, 0, 0)
+	for after := ""; ; {
+		page, err := b.Client.List(ctx, UsageFolder, after)
+		if err != nil {
+			return err
+		}
+		var old []string
+		for _, e := range page.Entries {
+			after = e.Key
+			// A month goes whole, and so by no object's date. Only a node whose clock was years behind loses anything by that.
+			if e.Key < monthFolder(horizon) {
+				old = append(old, e.Key)
+			}
+		}
+		if len(old) > 0 {
+			err = b.Client.Delete(ctx, old)
+		}
+		if err != nil || !page.More || after > monthFolder(horizon) {
+			return err
 		}
 	}
 }

@@ -129,3 +129,36 @@ func TestTheLastMinutesNeedNoBucketAndNoRoomInTheMonth(t *testing.T) {
 		assert.EqualValues(t, maxAccounts+7, rowsIn(t, f.inspector(), firstMonth))
 	})
 }
+
+func TestTheLeaderSweepsOldMonthsWholeAndOldEvents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newFleet(t, 1)[0].Client
+		store := func(nodes int) {
+			for node := range nodes {
+				b := &Book{Self: commit.Writer{Node: commit.NodeID(node)}, Client: client, Queries: audit.NewBuffer()}
+				b.Wrote("apple", linesOf("shop", 1), nil)
+				b.Queried(&audit.Event{Time: time.Now()})
+				require.NoError(t, b.Store(t.Context()))
+			}
+		}
+		leadUntil := func(end time.Time) {
+			time.Sleep(time.Until(end) - 2*expireEvery)
+			ctx, cancel := context.WithDeadline(t.Context(), end)
+			defer cancel()
+			(&Book{Client: client, Queries: audit.NewBuffer()}).Run(ctx, func() int { return 1 }, time.Now)
+		}
+		const many = 2500 // more than a listing's page
+		february, stored := time.Now().AddDate(0, 1, 0), Inspector{Client: client, operator: true}
+		store(many)
+		time.Sleep(time.Until(february))
+		store(1)
+
+		leadUntil(february.AddDate(keptYears, 0, -1))
+		assert.EqualValues(t, many, rowsIn(t, stored, firstMonth))
+		leadUntil(february.AddDate(keptYears, 0, 1))
+		left, err := client.ListAll(t.Context(), "", "")
+		require.NoError(t, err)
+		require.Len(t, left, 1)
+		assert.EqualValues(t, 1, rowsIn(t, stored, "2000-02"))
+	})
+}
