@@ -64,3 +64,13 @@ A reader of all rows asks first each time. With the narrowing taken out of the k
 
 - The test first took `target_info` to have `service_name`, which OTLP's translation leaves out of it. A selector on that label therefore hides it, and one on `job` does not.
 - The first runs on real nodes gave unequal counts of lines and spans. They were equal once the sender had stopped, so it was probably behind, and still writing into the span that was asked for.
+  A later check met this for spans too: the last point of a TraceQL graph is of a whole step, and so reaches past the query's end. Graphs that ended on a step, before the last acknowledged write, were equal.
+
+## A check by someone else
+
+Three nodes took 48 pods' rows of all signals for over 20 minutes of their time: about 3,300 lines and 960 spans a second, and 7,700 series. A fourth held only each reader's rows.
+The readers were a credential, a person in one group, a person in several, and a header. Three of them chose by pod, which a block folds into one stream.
+Each asked 190 questions with strong reads while the sender went on. All answers were equal, in one round with nodes killed and paused and in one after all had restarted. So was a streamed remote read of everything.
+It found [two](bugs/narrow-1-a-dotted-name-hid-only-spans.md) [leaks](bugs/narrow-2-metadata-of-a-similar-name.md), neither of which needs large data.
+
+A sign-in worked with `oidc-provider` 9, which is not ours. It gave no refresh token, since it wants `prompt=consent` beside `offline_access`, and Pail does not send that.

@@ -22,6 +22,15 @@ A property test holds all of this against the retention of each row, for random 
 The preview reads only labels and indexes, and counts the rows that are stored together with one that would go. On 186 MiB in 11 blocks it took 0.5 and 0.8 s.
 It gave 247,579 lines, where 227,356 went from the span that was then counted, which ended a minute earlier. In that run a node was killed while the blocks were rewritten and the demo's fleet wrote, and every other namespace kept its exact count.
 
+## A check by someone else
+
+Two nodes took 48 pods' lines and series in two tenants for 15 minutes, under five selectors from a minute to 400 days, two of them by pod. Both nodes were killed twice, and one was paused.
+Every 25 s each pod's rows were counted in steps of 10 s, and none was missing before its time. A seeded test now does the same through merges of random sizes, with full row groups.
+
+Audit lines beside debug lines did not work with OTLP as an SDK sends it. Its severity and attributes are metadata, so the manual's own rules were accepted and matched nothing.
+The manual now has two processors of the Collector that make them labels. With Collector 0.165 the debug lines then went, and an audit line at that level stayed.
+Pail could promote a record's fields itself. That was not built, since the labels are part of what identifies a write, and the decoder takes them once for each resource.
+
 ## What lost
 
 None of these was built.
