@@ -21,6 +21,8 @@ const (
 	diskPatience = 100 * time.Millisecond
 	diskReaders  = 16
 	maxDiskReads = 256
+	// stopPatience is how long such a disk may hold up the end of a node, since nothing can interrupt a call to it.
+	stopPatience = time.Second
 )
 
 // Disk has copies of blocks in a local directory: the newest of those that this node serves, as many as fit.
@@ -54,7 +56,8 @@ type copyName struct {
 
 const (
 	copyPattern = "%016x-%016x-%08x.pail-block"
-	// draftName begins that of a copy which is being made. The rest is random, or nodes that were given one directory would write into one file.
+	// draftName begins that of a copy which is being made, and the copy's own ends it.
+	// Between them is a random text, or nodes that were given one directory would write into one file.
 	draftName = "pail-block-draft-"
 )
 
@@ -66,6 +69,12 @@ func (n copyName) String() string { return fmt.Sprintf(copyPattern, n.Lane, n.N,
 func parseCopyName(file string) (n copyName, ok bool) {
 	_, err := fmt.Sscanf(file, copyPattern, &n.Lane, &n.N, &n.checksum)
 	return n, err == nil && n.String() == file
+}
+
+// liveBlock returns the block of a copy, if the catalog names it.
+func (d *Disk) liveBlock(n copyName) (Meta, bool) {
+	b, live := d.Live(n.ID)
+	return b, live && copyOf(b) == n
 }
 
 func (d *Disk) pathOf(n copyName) string { return filepath.Join(d.Dir, n.String()) }

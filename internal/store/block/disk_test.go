@@ -321,3 +321,38 @@ func TestAReadCountsItsBytesWhereverTheyAre(t *testing.T) {
 		}
 	})
 }
+
+// The directory was mounted after the start, or a node that shared it was killed.
+func TestADraftThatTurnsUpLaterGoesWithItsBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, client := setUp(time.Millisecond)
+		blocks, dir, elsewhere := writeSome(t, newSink(client), 1), t.TempDir(), t.TempDir()
+		stop := start(NewCache(client, 1<<30), newListing(blocks...).disk(elsewhere, 1<<30))
+		drafts := filesIn(t, elsewhere) // it is waiting for the bucket
+		stop()
+		require.Len(t, drafts, 1)
+
+		l := newListing(blocks...)
+		defer start(NewCache(client, 1<<30), l.disk(dir, 1<<30))()
+		time.Sleep(time.Second)
+		require.NoError(t, os.WriteFile(filepath.Join(dir, drafts[0]), []byte("rows"), 0o600))
+		l.change(func() {})
+		assert.Contains(t, filesIn(t, dir), drafts[0], "another node may be writing it")
+		l.change(func() { clear(l.blocks) })
+		assert.Empty(t, filesIn(t, dir))
+	})
+}
+
+func TestADiskThatHangsDoesNotKeepANodeFromStopping(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, client := setUp(0)
+		disk := newListing().disk(t.TempDir(), 1<<30)
+		stop := start(NewCache(client, 1<<30), disk)
+		disk.reads <- func() { time.Sleep(time.Hour) }
+		synctest.Wait()
+		began := time.Now()
+		stop()
+		assert.LessOrEqual(t, time.Since(began), time.Second)
+		time.Sleep(time.Hour)
+	})
+}

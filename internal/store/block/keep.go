@@ -146,8 +146,17 @@ func (c *Cache) Run(ctx context.Context) {
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		panic(err) // a job's own
+	ended := make(chan error, 1)
+	round.Go(group.Wait, func(err error) { ended <- err })
+	<-ctx.Done()
+	patience := time.NewTimer(stopPatience)
+	defer patience.Stop()
+	select {
+	case err := <-ended:
+		if err != nil {
+			panic(err) // a job's own
+		}
+	case <-patience.C:
 	}
 }
 

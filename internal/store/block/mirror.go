@@ -75,7 +75,7 @@ func (m *mirror) plan() {
 	slices.SortFunc(blocks, newestFirst)
 	served := len(blocks)
 	for name := range present {
-		if b, live := m.Live(name.ID); live && copyOf(b) == name {
+		if b, live := m.liveBlock(name); live {
 			blocks = append(blocks, b)
 		}
 	}
@@ -146,11 +146,20 @@ func (m *mirror) list() map[copyName]bool {
 	for _, entry := range entries {
 		if name, ok := parseCopyName(entry.Name()); ok {
 			present[name] = true
-		} else if strings.HasPrefix(entry.Name(), draftName) && !m.started {
+		} else if m.isDeadDraft(entry.Name()) {
 			m.remove(filepath.Join(m.Dir, entry.Name()))
 		}
 	}
 	return present
+}
+
+// isDeadDraft reports whether a file is a draft of an earlier run, or of a block that has gone, whoever has left it.
+func (m *mirror) isDeadDraft(file string) bool {
+	rest, isDraft := strings.CutPrefix(file, draftName)
+	_, rest, _ = strings.Cut(rest, "-")
+	name, _ := parseCopyName(rest)
+	_, live := m.liveBlock(name)
+	return isDraft && (!m.started || !live)
 }
 
 // fromBucket marks an error that is not the disk's.
@@ -159,7 +168,7 @@ type fromBucket struct{ error }
 var errUnwanted = errors.New("the block is no longer wanted")
 
 func (m *mirror) add(ctx context.Context, b Meta) {
-	draft := filepath.Join(m.Dir, draftName+rand.Text())
+	draft := filepath.Join(m.Dir, draftName+rand.Text()+"-"+copyOf(b).String())
 	err := m.write(ctx, b, draft)
 	if err == nil {
 		err = os.Rename(draft, m.pathOf(copyOf(b)))
