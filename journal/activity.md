@@ -1,6 +1,6 @@
 # Usage, events and running queries
 
-The first part is as it was built at first. Its twenty minutes in memory have since been [replaced](#keeping-usage-and-events).
+The first part is as it was built at first. [Months and events](#keeping-usage-and-events) have since been added to its twenty minutes in memory.
 
 Whoever runs Pail for others could see which tenants sent the most, but not who was refused, which service sent it, or what was running.
 

@@ -33,6 +33,8 @@ type Book struct {
 	mu      sync.Mutex
 	begun   uint64              // queries
 	running map[uint64]*running // by their numbers
+	// unended has the changes whose outcomes the bucket has not taken yet. No change begins while it takes nothing, so they are few.
+	unended []*audit.Change
 
 	usage ledger
 }

@@ -122,7 +122,27 @@ func (b *Book) Store(ctx context.Context) error {
 			return fmt.Errorf("store the usage: %w", err)
 		}
 	}
-	return b.Queries.Store(ctx, b.Client, true)
+	return errors.Join(b.Queries.Store(ctx, b.Client, true), b.storeOutcomes(ctx))
+}
+
+func (b *Book) storeOutcomes(ctx context.Context) error {
+	b.mu.Lock()
+	left := b.unended
+	b.unended = nil
+	b.mu.Unlock()
+	for ; len(left) > 0; left = left[1:] {
+		if err := left[0].Store(ctx); err != nil {
+			b.endLater(left...)
+			return fmt.Errorf("record how a change has ended: %w", err)
+		}
+	}
+	return nil
+}
+
+func (b *Book) endLater(changes ...*audit.Change) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.unended = append(b.unended, changes...)
 }
 
 // storeUsage puts conditionally, so that a copy of an earlier put which lands late takes no count back.
@@ -169,7 +189,8 @@ func (b *Book) Changing(ctx context.Context, e audit.Event) (end func(outcome st
 	change, err := audit.Begin(ctx, b.Client, e)
 	return func(outcome string) {
 		if err := change.End(ctx, outcome); err != nil {
-			b.Log.Warn("cannot record how a change has ended", "action", excerpt(e.Action, maxTextBytes), "outcome", outcome, "err", err)
+			b.Log.Warn("cannot record how a change has ended, and will try again", "action", excerpt(e.Action, maxTextBytes), "outcome", outcome, "err", err)
+			b.endLater(change)
 		}
 	}, err
 }

@@ -2,8 +2,10 @@ package activity
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -160,5 +162,43 @@ func TestTheLeaderSweepsOldMonthsWholeAndOldEvents(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, left, 1)
 		assert.EqualValues(t, 1, rowsIn(t, stored, "2000-02"))
+	})
+}
+
+// failing takes no put while it is down.
+type failing struct {
+	bucket.Bucket
+	down atomic.Bool
+}
+
+func (f *failing) Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (string, error) {
+	if f.down.Load() {
+		return "", errors.New("the bucket is down")
+	}
+	return f.Bucket.Put(ctx, key, data, cond)
+}
+
+func TestAChangeGetsItsOutcomeOnceTheBucketIsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &failing{Bucket: bucket.NewMemory()}
+		b := &Book{Client: bucket.NewClient(store, bucket.ClientOptions{}), Queries: audit.NewBuffer(), Log: slog.New(slog.DiscardHandler)}
+		defer b.Client.Close()
+		go b.Run(t.Context(), func() int { return 1 }, func() time.Time { return time.Time{} })
+		end, err := b.Changing(t.Context(), audit.Event{Action: "made"})
+		require.NoError(t, err)
+		store.down.Store(true)
+		end("200")
+		_, err = b.Changing(t.Context(), audit.Event{Action: "refused"})
+		require.ErrorContains(t, err, "nothing was changed")
+		time.Sleep(time.Hour)
+		store.down.Store(false)
+		time.Sleep(mostInterval)
+		found, err := audit.Search{Kind: audit.Changes, Operator: true}.Run(t.Context(), b.Client)
+		require.NoError(t, err)
+		require.Len(t, found.Events, 1)
+		assert.Equal(t, "200", found.Events[0].Outcome)
+		puts := b.Client.Requests().Put
+		time.Sleep(time.Hour)
+		assert.Equal(t, puts, b.Client.Requests().Put)
 	})
 }

@@ -22,9 +22,9 @@ type Change struct {
 
 // Begin records a change that is about to be made. After an error it must not be.
 func Begin(ctx context.Context, client *bucket.Client, e Event) (*Change, error) {
-	e.Time = time.Now()
+	e.Time, e.Outcome = time.Now(), Begun
 	c := &Change{client, e, rand.Text()}
-	key, object := c.with(Begun)
+	key, object := c.encode()
 	// The put is conditional, so that a copy of it which lands late cannot replace the outcome.
 	if _, err := client.Create(ctx, 1, key, object); err != nil {
 		return nil, fmt.Errorf("nothing was changed, since the bucket has not taken the record of the change: %w", err)
@@ -36,13 +36,18 @@ func Begin(ctx context.Context, client *bucket.Client, e Event) (*Change, error)
 func (c *Change) End(ctx context.Context, outcome string) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), endTimeout)
 	defer cancel()
-	key, object := c.with(outcome)
+	c.event.Outcome = outcome
+	return c.Store(ctx)
+}
+
+// Store tries again what End has failed to do.
+func (c *Change) Store(ctx context.Context) error {
+	key, object := c.encode()
 	_, err := c.client.Put(ctx, key, object, bucket.Condition{})
 	return err
 }
 
-func (c *Change) with(outcome string) (key string, object []byte) {
-	c.event.Outcome = outcome
+func (c *Change) encode() (key string, object []byte) {
 	b := newBatch(c.event.Time)
 	b.add(&c.event)
 	return Changes.key(b.contents, c.id), b.object()

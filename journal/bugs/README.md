@@ -774,6 +774,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [usage-1](usage-1-the-last-minutes-became-the-month.md): `pail usage` answered with the month, where it had promised the last minutes
 - [usage-2](usage-2-a-deleted-password-stays-in-events.md): a deleted password stayed for 30 days in the events of the searches for it
 - [usage-3](usage-3-blocks-in-memory-count-no-bytes.md): queries of new blocks of logs counted no bytes
+- [usage-4](usage-4-an-outage-leaves-a-change-begun.md): a short outage left a deletion's event `begun` for good
 - [W12](w12-a-retention-deletes-at-once.md): a mistyped retention deleted nearly everything
 - [W14](w14-an-import-leaves-out-downsampled-blocks.md): an import exited 0 without the time that only downsampled blocks have
 - [W3, team-3](w3-a-deletion-takes-later-rows.md): a deletion drops later rows, and their sender is not told

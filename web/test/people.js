@@ -149,7 +149,8 @@ pageTest('a manager sees what their tenant has used, and who did what', async (p
   const { store, node, write, signIn } = await newSite(page);
   await write('vault', 'opened');
   store.pail('access', 'limit', 'other', '--rate', '5');
-  await open('logs', { q: '{service_name="vault"} != "<b>"', consistency: 'strong' }, node);
+  const q = '{service_name="vault"} != "hunter2" | job="" or job="<b>"';
+  await open('logs', { q, consistency: 'strong' }, node);
   await signIn();
   await texts(page.locator('.entry .text'), ['opened']);
   await page.getByRole('link', { name: 'Usage' }).click();
@@ -164,7 +165,7 @@ pageTest('a manager sees what their tenant has used, and who did what', async (p
   await eventually(async () => {
     await page.keyboard.press('r');
     await events
-      .getByRole('row', { name: /person:ada@example.com.*query_range.*"<b>" 200 \d+ B/ })
+      .getByRole('row', { name: /person:ada@example.com.*query_range.*!= \? .*"<b>" 200 \d+ B/ })
       .first()
       .waitFor({ timeout: 1000 });
   });

@@ -126,7 +126,9 @@ function Events() {
             {events.length ? (
               <Table head={['Time', 'By', '~Tenant', 'What', 'Outcome', '~>Read']} rows={events.map(rowOf)} />
             ) : (
-              <Empty title="No events">{kind === 'queries' && 'Nodes store theirs every 10 s at most.'}</Empty>
+              <Empty title="No events">
+                {kind === 'queries' && 'The newest can take from 10 s to 5 minutes to show.'}
+              </Empty>
             )}
             {next_end && (
               <footer>
