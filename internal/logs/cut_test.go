@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"pail/internal/logs/group"
+	"pail/internal/logs/logql"
 	"pail/internal/signal"
 )
 
@@ -136,4 +138,31 @@ func TestCopiesThatWereCutAnywhereAddUpToTheLongest(t *testing.T) {
 			},
 		})
 	})
+}
+
+// Each line passes its filter without having the filter's text.
+func TestACutGroupHidesNoLineThatPassesAFilterInAnotherSpelling(t *testing.T) {
+	for _, c := range []struct {
+		text, stages string
+		metadata     map[string]string
+	}{
+		{`{"user":"\u0061nn"}`, `| json | user="ann"`, nil},
+		{`{"ms":1}`, `| json | user="ann"`, map[string]string{"user": "ann"}},
+		{`ms=1`, `| logfmt | service_name="cart"`, nil},
+		{"di\u017fk", `|~ "(?i)disk"`, nil},
+	} {
+		lines := []line{{service("cart"), c.metadata, epoch + 1e9, c.text}, {service("cart"), c.metadata, epoch + 2e9, c.text}}
+		rows := `{service_name="cart"} ` + c.stages
+		for try := range 10 { // the copies race
+			s := newQueried(t)
+			s.pushVariant("", lines, lines[1:])
+			s.flush()
+			s.push("", lines...)
+			if try%2 == 0 {
+				s.flush()
+			}
+			assert.Len(t, s.found(rows, logql.Search{Start: epoch, End: epoch + 90e9, Limit: 10}), 2, rows)
+			assert.Contains(t, s.answer(`sum(count_over_time(`+rows+` [100s]))`), "\n2 @", rows)
+		}
+	}
 }

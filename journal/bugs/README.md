@@ -300,6 +300,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [connect-5](connect-5-an-import-after-senders-moved.md): an import hid a live sample of colliding senders that had moved one by one
 - [connect-6](connect-6-an-import-from-an-older-pail.md): an import from a Pail of 872a33df counted colliding senders twice
 - [copies-1](copies-1-a-copy-across-a-lift.md): a copy that was made across a lift brings deleted rows back
+- [copies-1](copies-1-a-line-that-passes-without-the-text.md): a cut copy hid lines that pass a filter without having its text
 - [copies-2](copies-2-a-node-remembers-an-undone-lane.md): after a restore, a node waits for a commit that only it remembers
 - [copies-3](copies-3-an-unflushed-copy-escapes-the-purge.md): an older copy that is not flushed yet escapes a purge by `flags_2`
 - [copies-5](copies-5-a-cursor-after-a-raised-retention.md): a live tail skips expired lines in silence once the retention has been raised

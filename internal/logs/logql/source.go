@@ -106,10 +106,16 @@ func (s *Selection) MeetsHints(b *Batch, row int) bool {
 		return true
 	}
 	lacksText := func(text string) bool { return !bytes.Contains(b.Lines[row], []byte(text)) }
-	lacksClue := func(c pipeline.Clue) bool { return !c.IsIn(b.Lines[row]) }
+	has := func(is func(Pair) bool) bool {
+		return slices.ContainsFunc(b.Metadata(row), is) || slices.ContainsFunc(b.Shared, is)
+	}
+	lacksClue := func(c pipeline.Clue) bool {
+		isField := func(p Pair) bool { return string(p.Name) == c.Field }
+		return c.RulesOut(b.Lines[row]) && (c.Field == "" || !has(isField) && !b.Stream.Has(c.Field))
+	}
 	lacksPair := func(l labels.Label) bool {
 		is := func(p Pair) bool { return string(p.Name) == l.Name && string(p.Value) == l.Value }
-		return !slices.ContainsFunc(b.Metadata(row), is) && !slices.ContainsFunc(b.Shared, is) && b.Stream.Get(l.Name) != l.Value
+		return !has(is) && b.Stream.Get(l.Name) != l.Value
 	}
 	return !slices.ContainsFunc(s.Contains, lacksText) && !slices.ContainsFunc(s.Equals, lacksPair) && !slices.ContainsFunc(s.Clues, lacksClue)
 }

@@ -19,12 +19,15 @@ type Clue struct {
 	Field string
 }
 
-// IsIn reports whether a line has one of the texts as it is written.
-func (c Clue) IsIn(line []byte) bool {
+// RulesOut reports whether the clue shows a line to be of no use, in a row that was not stored with its Field.
+func (c Clue) RulesOut(line []byte) bool {
+	if c.Field != "" && HidesText(line) || c.AnyCase && FoldsOddly(line) {
+		return false
+	}
 	if c.AnyCase {
 		line = bytes.ToLower(line)
 	}
-	return slices.ContainsFunc(c.Texts, func(text string) bool { return bytes.Contains(line, []byte(text)) })
+	return !slices.ContainsFunc(c.Texts, func(text string) bool { return bytes.Contains(line, []byte(text)) })
 }
 
 const maxTexts = 32
