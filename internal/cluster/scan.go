@@ -40,8 +40,9 @@ var errNoQueryNode = refusal.Unavailable.Errorf("no query node can be reached: t
 // If all that are alive are full, the error is sched.ErrFull.
 func (c *Cluster) Scan(ctx context.Context, req shard.Request) ([]byte, error) {
 	request := appendFrame([]byte{byte(methodScan)}, scanMessage(req), nil)
-	var passed []commit.Writer // as unreachable or full
+	var passed []commit.Writer // as unreachable, full or overtaken
 	full := false
+	var overtaken error
 	tried := func(node commit.NodeID) bool {
 		return slices.ContainsFunc(passed, func(w commit.Writer) bool { return w.Node == node })
 	}
@@ -57,6 +58,9 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) ([]byte, error) {
 			c.recovery.noteFull(req.Kind, c.Catalog.Roster().Replicas(req.Kind, req.Keys).Keys)
 			return nil, sched.ErrFull
 		}
+		if len(nodes) == 0 && overtaken != nil {
+			return nil, overtaken
+		}
 		if len(nodes) == 0 {
 			if err := c.CutOff(); err != nil {
 				return nil, err
@@ -70,18 +74,25 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) ([]byte, error) {
 		answer, err := health.Ask(ctx, c.kinds.scan, nodes, func(ctx context.Context, to commit.Writer) (scanned, error) {
 			attempts.Add(1)
 			answer, err := c.scanAt(ctx, to, request, req)
-			if attempts.Add(-1) > 0 && answer.GetOutcome() == calls.Scanned_FULL {
-				return scanned{}, sched.ErrFull // as an answer, it would end the attempt that the other replica has taken
+			switch others := attempts.Add(-1); { // as an answer, a refusal would end the attempt that the other replica has taken
+			case others > 0 && answer.GetOutcome() == calls.Scanned_FULL:
+				return scanned{}, sched.ErrFull
+			case others > 0 && answer.GetOutcome() == calls.Scanned_OVERTAKEN && req.Streams:
+				return scanned{}, shard.ErrOvertaken
 			}
 			return answer, err
 		})
 		switch {
 		case err == nil && answer.unpaid != nil:
 			return nil, answer.unpaid
-		case err == nil && answer.Outcome == calls.Scanned_OVERTAKEN && len(answer.Reason) > 0:
-			return nil, shard.ErrCrowdedOut
 		case err == nil && answer.Outcome == calls.Scanned_OVERTAKEN:
-			return nil, shard.ErrOvertaken
+			if overtaken = shard.ErrOvertaken; len(answer.Reason) > 0 {
+				overtaken = shard.ErrCrowdedOut
+			}
+			if !req.Streams {
+				return nil, overtaken
+			}
+			passed = append(passed, answer.from) // the snapshot is held by whichever replica answered the first scan
 		case err == nil && answer.Outcome == calls.Scanned_NOT_QUICK:
 			return nil, sched.ErrNotQuick
 		case err == nil && answer.Outcome == calls.Scanned_APART:

@@ -53,7 +53,7 @@ func (r *slowReplicas) Call(ctx context.Context, to commit.Writer, request []byt
 }
 
 // frontOf returns a node whose scans go to two replicas.
-func frontOf(t *testing.T, replicas *slowReplicas) *Cluster {
+func frontOf(t *testing.T, replicas peer.Network) *Cluster {
 	ctx := t.Context()
 	client := bucket.NewClient(bucket.NewMemory(), bucket.ClientOptions{})
 	require.NoError(t, catalog.Create(ctx, client, rand.Uint64))
