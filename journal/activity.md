@@ -82,3 +82,21 @@ So the two also ran side by side, four times, where the machine's noise is the s
 | after | 0.45, 0.42, 0.47 | 0.40, 0.45, 0.47, 0.45 | 250 to 273 | 640 to 649 |
 
 That is within what runs differ, but it cannot rule out a few percent. The 0.6 to 1.3 more puts a second are real. An idle node wrote neither folder.
+
+### What a second model found
+
+It found four bugs, [usage-1](bugs/usage-1-the-last-minutes-became-the-month.md) to [usage-4](bugs/usage-4-an-outage-leaves-a-change-begun.md). Months were also never swept. They now go after three years, which covers any month that someone would bill or compare.
+
+Three real nodes, upgraded from 9c8b5b76, served two tenants through two outages of the bucket, its hostile profile, a pause and a restart. The month had exactly the 37,843 rows that were acknowledged, and still had them after a later kill, a restore and a salvage. All 19,554 answered queries had one event each. Each change that was made had its event, and none of the 8 that were told "nothing was changed" was made.
+
+Profiles settle the few percent that the runs above could not rule out. These are the shares of a process's CPU.
+
+| | Counting writes | Counting and recording queries, and storing both |
+|---|---|---|
+| the whole fleet, before the month was kept | 0.6% of the ingesters | |
+| the whole fleet, with the month alone | 0.3% of the ingesters | 0.1% of the query nodes |
+| one node at scale 0.01, with the month alone | 0.18% | 0.15% |
+| one node at scale 0.01, with the month and the last minutes | 0.18% | 0.12% |
+
+Each is one profile, with few samples in this code. Counting in both takes `BenchmarkWrote` from 176, 181 and 185 ns to 252, 241 and 278, by turns, and `BenchmarkTrack` from 1,111, 1,008 and 1,133 to 1,134, 1,113 and 1,220. A query's outline takes 330 ns.
+Counting only in the period, and folding that into the month when it ends, would win back those 70 ns. It was not built, since every answer would then have to exclude a fold, for a thousandth of the CPU.

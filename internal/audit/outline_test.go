@@ -29,3 +29,9 @@ func FuzzOutline(f *testing.F) {
 		assert.Equal(t, "a |= ?", Outline("a |= "+strconv.Quote(text)))
 	})
 }
+
+func BenchmarkOutline(b *testing.B) {
+	for b.Loop() {
+		Outline(`sum by (status) (rate(http_requests_total{job="service-1234", route=~"/cart.*"}[5m])) / 2`)
+	}
+}
