@@ -7,24 +7,21 @@ import (
 	"time"
 
 	"pail/internal/base/refusal"
-	"pail/internal/base/round"
 	"pail/internal/sched"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 )
 
-const (
-	// mostAwaited is how many commits a scan waits for at a time. A replica that lacks as many is far behind.
-	mostAwaited = fetchesAtOnce / 4
-	// chaseFor is about how long it takes to fetch those.
-	chaseFor = 200 * time.Millisecond
-)
+// mostAwaited is how many commits a scan waits for at a time. A replica that lacks as many is far behind.
+const mostAwaited = fetchesAtOnce / 4
 
 var errStopped = refusal.Unavailable.Errorf("this node is stopping: try another")
 
 // cover waits until a replica has all of the snapshot, and pins its version.
 func (s *Server) cover(ctx context.Context, req Request) (*replica, *version, *refSet, error) {
 	deadline := time.Now().Add(req.Timeout)
+	var own turn
+	defer own.end()
 	for s.life.Err() == nil {
 		r := s.hold(req.Kind, req.Keys)
 		r.stopWaiting()
@@ -39,7 +36,16 @@ func (s *Server) cover(ctx context.Context, req Request) (*replica, *version, *r
 		if r.dropped() {
 			continue
 		}
-		err = s.catchUp(ctx, deadline, r, req.Tenant, missing, changed)
+		farBehind := len(missing) == mostAwaited
+		if !farBehind || own.at != r {
+			own.end()
+		}
+		if farBehind && own.at == nil {
+			err = s.awaitTurn(ctx, deadline, r, &own)
+		} else {
+			err = s.catchUp(ctx, deadline, r, req.Tenant, missing, changed)
+			own.end()
+		}
 		if err != nil && (ctx.Err() != nil || !refusal.Of(err).Retryable()) {
 			return nil, nil, nil, err
 		}
@@ -81,12 +87,6 @@ func (s *Server) catchUp(ctx context.Context, deadline time.Time, r *replica, te
 		sched.From(s.life).Refused("backlog")
 		return errSwamped
 	}
-	if len(missing) == mostAwaited {
-		if !r.chasing.CompareAndSwap(false, true) {
-			return awaitChaser(ctx)
-		}
-		defer r.chasing.Store(false)
-	}
 	if slices.ContainsFunc(missing, func(id commit.ID) bool { return r.withholds(id, tenant) }) {
 		sched.From(s.life).Refused("tail_full")
 		return errNoRoom
@@ -114,13 +114,37 @@ func (s *Server) catchUp(ctx context.Context, deadline time.Time, r *replica, te
 	return nil
 }
 
-// awaitChaser is the wait of all scans but one while their replica is far behind. There may be thousands, and
-// if each asked for every commit, those would queue for the replica's lock behind them, and it would never catch up.
-func awaitChaser(ctx context.Context) error {
-	if !round.Sleep(ctx, chaseFor) {
+// turn is a scan's right to ask for the commits of a replica that is far behind. There may be thousands of scans. If each asked,
+// or only looked now and then, the commits would queue for the replica's lock behind them, and it would never catch up.
+type turn struct {
+	at *replica // or nil
+}
+
+func (t *turn) end() {
+	if t.at != nil {
+		<-t.at.turns
+		t.at = nil
+	}
+}
+
+// awaitTurn returns when a scan has its turn. Scans get theirs in the order in which they came.
+func (s *Server) awaitTurn(ctx context.Context, deadline time.Time, r *replica, own *turn) error {
+	if s.worksOffBacklog(r) {
+		sched.From(s.life).Refused("backlog")
+		return errSwamped
+	}
+	sched.Pause(ctx)
+	began := time.Now()
+	defer func() { sched.From(s.life).Waited("snapshot", time.Since(began)) }()
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	select {
+	case r.turns <- struct{}{}:
+		own.at = r
+		return nil
+	case <-ctx.Done():
 		return fmt.Errorf("%d commits or more have not arrived: %w", mostAwaited, ctx.Err())
 	}
-	return nil
 }
 
 // awaited returns a channel that is closed when a commit's lane has grown, or nil if a tenant's rows of the commit are here.

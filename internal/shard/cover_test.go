@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"bytes"
 	"context"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,16 +38,25 @@ func TestOneScanAtATimeChasesABacklogAndAllAreAnswered(t *testing.T) {
 			g.write()
 		}
 		began := time.Now()
-		chaser := g.meanwhile(g.snapshot())
-		other := g.meanwhile(g.snapshot())
+		var scans []func() ([]int64, error)
+		for range 20 {
+			scans = append(scans, g.meanwhile(g.snapshot()))
+		}
+		require.Equal(t, len(scans)-1, waitingIn("awaitTurn"))
 		records.Release()
-		for i, scan := range []func() ([]int64, error){chaser, other} {
+		for _, scan := range scans {
 			times, err := scan()
 			require.NoError(t, err)
 			require.Equal(t, upTo(2*mostAwaited), times)
-			require.Equal(t, time.Duration(i)*chaseFor, time.Since(began))
+			require.Zero(t, time.Since(began))
 		}
 	})
+}
+
+// waitingIn counts the goroutines that are inside a method of Server.
+func waitingIn(method string) int {
+	stacks := make([]byte, 16<<20)
+	return bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("(*Server)."+method+"("))
 }
 
 func TestOnlyTheGapsOfALoadedReplicaAreUrgent(t *testing.T) {

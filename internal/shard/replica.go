@@ -68,7 +68,7 @@ type replica struct {
 	swamped atomic.Bool   // it is new, and loads nothing even for a scan until a long backlog has been flushed
 	starved atomic.Bool   // its last fill ran out of room, and the next has not ended
 	loaded  chan struct{} // closed once the tail has first caught up with the store
-	chasing atomic.Bool   // a scan is asking for the commits by which it is far behind
+	turns   lock          // see turn
 	warmed  chan struct{} // closed once the cache is loaded, or given up
 	lagging alarm         // wakes follow
 	untidy  alarm         // wakes tidy
@@ -96,7 +96,7 @@ func (s *Server) newReplica(cp *catalog.Checkpoint, kind signal.Kind, span keys.
 	r := &replica{
 		kind: kind, keys: span, memory: &s.memory,
 		loaded: make(chan struct{}), warmed: make(chan struct{}),
-		lagging: make(alarm, 1), untidy: make(alarm, 1), adding: make(lock, 1), queue: make(lock, 1),
+		lagging: make(alarm, 1), untidy: make(alarm, 1), adding: make(lock, 1), queue: make(lock, 1), turns: make(lock, 1),
 		usage: usage{born: time.Now(), sampled: time.Now()},
 	}
 	r.life, r.stop = context.WithCancel(s.life)
