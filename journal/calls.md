@@ -8,7 +8,7 @@ Three copies of a segment's bytes were over a quarter of what a query node alloc
 | Calls a second in the whole fleet | Before | Now | The least that the design needs |
 |---|---|---|---|
 | Hand-overs | up to 24,000 | the same | 6,000, if an ingester sent one for each flush |
-| Announcements; fetches; settlements | 4,300 each | 4,300; 4,300; next to none | 4,300 in all, if a zone's reader pushed the rows with the news |
+| Announcements; fetches; settlements | 4,300 each | 4,300 each | 4,300 in all, if a zone's reader pushed the rows with the news |
 
 A byte of a segment was copied seven times between a reader's memory and a tail, not counting the kernel's, and three of those went to new memory.
 It is now copied once more, since gRPC may send a message after its call has ended, but only the tail's own copy is new memory. The least is three: into TLS, out of it, and into the tail.
@@ -44,8 +44,9 @@ Each buffer has one owner. A `spare.Loan` owns them for whoever has only rows, a
 The first version lent a segment's buffer through the context, which a get's attempts do not inherit. So it did nothing, and only the test that demands a spoilt buffer showed that.
 **It costs memory,** about 15 MB on each of these query nodes, since idle buffers count as live.
 
-**A busy flusher settles with its next announcement.** With two smaller changes, the query nodes wrote 1,580 times a second in place of 1,870, and the ingesters 2,590 in place of 2,840.
-**A write is visible without its token 50 ms later,** and at p99 after 200 ms in place of 100. The promise is 10 s. Reads with a token do not wait for it, and a flusher that commits seldom settles at once as before.
+**A busy flusher settled with its next announcement,** in cfab71eb. With two smaller changes, the query nodes wrote 1,580 times a second in place of 1,870, and the ingesters 2,590 in place of 2,840.
+But a write was visible without its token 50 ms later, and at p99 after 200 ms in place of 100. That is within the promise of 10 s, yet two writes in a row to a single node were enough for the next read to miss the second.
+A test of imports failed on that. The gain in CPU was within the noise, so **it was taken out.**
 
 **What crosses between zones is compressed,** in messages of up to 1 MiB. Most of it was replies to scans. These are the kB of all replies in 35 s at scale 0.04:
 

@@ -157,7 +157,7 @@ Flushes of single shards do need them, as the table shows: each makes two gets f
 | In calm | A third upload of every byte. If they are written only when something is behind, replacing all query nodes finds none | Nothing |
 | What must know of them | The sweeper, deletions, repairs, `fsck` and backups | Nothing |
 
-So loading still goes through the zone's readers, and `shard/window.go`, the chaser in `shard/cover.go` and delivery's path for old commits stay. What went is a node's reading by a record that its reader had sent it. Packs would not have replaced the last of those: the newest commits are in no pack, and a node that has lost the bucket needs a reader.
+So loading still goes through the zone's readers, and `shard/window.go`, the turns in `shard/cover.go` and delivery's path for old commits stay. What went is a node's reading by a record that its reader had sent it. Packs would not have replaced the last of those: the newest commits are in no pack, and a node that has lost the bucket needs a reader.
 
 **When packs would win.** The gets grow with the square of the load, as the messages about commits do. There are four such ingesters for each flusher, so the whole fleet makes about 6,500 gets a second in an outage, under two prefixes, and S3 promises 5,500 for each.
 That was not run. Beyond it, or to load a long backlog quickly, or to read the segments four times at most when all query nodes are replaced, build packs.

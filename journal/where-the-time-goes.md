@@ -200,6 +200,40 @@ The third came 50 s after the zone was back, when many shards still had one repl
 2. **The busiest shard had one replica for 80 s,** which refused up to 2,600 scans a second. It was too full to flush, and new nodes put off a second replica while its flushes are late. Now they do not put off one that has refused them a scan.
 3. **The worst calm windows were one slow machine's.** It was not always starved, since some of its cores were idle, so it held writes at its doors for seconds. Now a slow ingester that holds a write sends the next ones elsewhere, if half of its zone is fit.
 
-The questions for a run of nine minutes, with six minutes stored and each fault beginning from calm:
+## With those mends, on slow hosts
 
-1. How long do a lost third and the replacement of all query nodes take with those mends?
+The question for a run of nine minutes was how long a lost third and the replacement of all query nodes take with those mends, with six minutes stored and each fault beginning from calm.
+
+It took 130 core-hours, of which 25 passed before it was given back, and had cb5d59af. The calls were on gRPC again, and the run before had had [a transport without it](calls.md).
+**Its hosts were the slowest yet.** The same decoding took half as long again as in the run before. All 1,277,479 answers were right, the audits ended, and no write was given up. But 40,052 reads were.
+
+| Seconds | What happened | Write then read, p99 of each 10 s, ms |
+|---|---|---|
+| 0 to 10 | A cold start | 3,768 |
+| 10 to 330 | Nothing. The nodes took 85 cores | 589 to 1,303, and up to 2,794 in three |
+| 330 to 470 | A third was lost for 40 s | 7,029 at worst while it was away, 12,982 after its return, and under 1,000 after 80 s |
+| 470 to 550 | All query nodes were replaced | Given up, and not recovered when the load ended after 70 s |
+
+- **After the lost third, the rules' p99 was 5.5 s at worst and under 1 s after 30 s,** where the run before had given them up. What remained was the writes, which were slowest after the others had come back. Why is not known.
+- **No tail loaded for 25 s after the replacement.** One of the stand-in's 24 servers lost half of its time to its host, and every tail needs some segment from each. Hedges, and nodes that read past their late readers, then gave it 14,000 connections.
+  So Pail still adds load to a part of the store that is slow. Its windows go by all reads together, of which 96% were quick.
+- **Waiting scans took 18% of the query nodes' CPU meanwhile.** A thousand on each node looked five times a second for what was missing, under the lock that commits need. They now wait for their turn. That has not run on the fleet.
+
+## What the three runs can and cannot show
+
+The hosts' speed differed by more than any of these changes gained. The generators do the same work in each run, so they give a rough scale. These are seconds 120 to 190:
+
+| Build | Generators' machines, cores | Ingesters | Query nodes | Both, over the generators |
+|---|---|---|---|---|
+| 852c2a28 | 31.5 | 30.0 | 45.5 | 2.40 |
+| 355f3c26, without gRPC | 34.4 | 28.3 | 42.8 | 2.07 |
+| cb5d59af | 37.0 | 35.1 | 49.9 | 2.30 |
+
+So the cheaper rows and buffers gained about 4%, and the other transport may be worth a tenth at this size. Each role had other hosts in each run, so neither is proven. Two builds by turns on one cluster would settle it.
+
+What is left, in order:
+
+1. Reads that a slow part of the store delays must not multiply.
+2. A new replica takes 5 to 45 s to warm six minutes from a dozen small blocks, each of which repeats every series. First flushes and waiting reads share its cores.
+3. The writes' slow half minute after a third has come back.
+4. No stage is within twice its floor, and none is over a tenth of the whole.

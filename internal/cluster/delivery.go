@@ -22,9 +22,6 @@ type deliveries struct{ *Cluster }
 
 func (d deliveries) Announce(ctx context.Context, to commit.Writer, a delivery.Announcement) (lagging []string) {
 	in := &calls.Announce{Commit: commitMessage(a.Outline.ID), Outline: a.Outline.Entries, Flusher: nodeMessage(a.Flusher), Zone: a.Zone}
-	for _, id := range a.Settled {
-		in.Settled = append(in.Settled, d.settleMessage(id))
-	}
 	var out calls.Announced
 	_, _ = d.invoke(ctx, to, methodAnnounce, in, nil, &out) // a node that misses it fetches the commit later
 	for _, tenant := range out.Outrunning {
@@ -40,9 +37,6 @@ func (c *Cluster) serveAnnounce(ctx context.Context, r *wire.Reader, reply func(
 	}
 	if c.Shards == nil {
 		return errNoShards
-	}
-	for _, settled := range in.Settled {
-		_ = c.learnSettled(settled) // the flusher would do nothing about a refusal
 	}
 	var out calls.Announced
 	outline := commit.Record{ID: commitOf(in.Commit), Entries: in.Outline}
@@ -66,11 +60,7 @@ func (m metered) Fetch(ctx context.Context, want segment.Ranges) (segment.Slice,
 }
 
 func (d deliveries) Settle(ctx context.Context, to commit.Writer, id commit.ID) {
-	_, _ = d.invoke(ctx, to, methodSettle, d.settleMessage(id), nil, new(calls.Empty)) // the next one, or a proof, says as much
-}
-
-func (c *Cluster) settleMessage(id commit.ID) *calls.Settle {
-	return &calls.Settle{Commit: commitMessage(id), Generation: c.Catalog.Current().Generation}
+	_, _ = d.invoke(ctx, to, methodSettle, &calls.Settle{Commit: commitMessage(id), Generation: d.Catalog.Current().Generation}, nil, new(calls.Empty)) // the next one, or a proof, says as much
 }
 
 func (c *Cluster) serveSettle(_ context.Context, r *wire.Reader, reply func([]byte) error) error {
@@ -81,19 +71,12 @@ func (c *Cluster) serveSettle(_ context.Context, r *wire.Reader, reply func([]by
 	if c.Shards == nil {
 		return errNoShards
 	}
-	if err := c.learnSettled(&in); err != nil {
-		return err
-	}
-	return reply(appendFrame(nil, new(calls.Empty), nil))
-}
-
-func (c *Cluster) learnSettled(in *calls.Settle) error {
 	if in.Generation != 0 && in.Generation < c.Catalog.Current().Rebuilt {
 		return errors.New("the catalog has been rebuilt since, so a restore may have undone that commit")
 	}
 	id := commitOf(in.Commit)
 	c.Shards.Learn(catalog.Snapshot{Frontier: commit.Frontier{{Lane: id.Lane, Next: id.Seq + 1}}})
-	return nil
+	return reply(appendFrame(nil, new(calls.Empty), nil))
 }
 
 func (d deliveries) Fetch(ctx context.Context, from commit.Writer, req delivery.Request) (segment.Slice, error) {

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"pail/internal/base/round"
 	"pail/internal/health"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
@@ -15,48 +14,11 @@ import (
 // MaxLag is how long a query node may take over a commit before it says that it is behind.
 const MaxLag = 750 * time.Millisecond
 
-// rideWithin is how long after one announcement of a busy flusher the next is waited for, to settle earlier commits without a call of their own.
-const rideWithin = 200 * time.Millisecond
-
 // announcements is what a flusher has yet to settle.
 type announcements struct {
 	mu sync.Mutex
 	// last is closed when the owners have a lane's newest commit and all before it.
 	last map[commit.LaneID]chan struct{}
-
-	newest, previous time.Time   // when the last two began
-	riders           []commit.ID // that the next will settle
-	departed         round.Broadcast
-}
-
-// ride reports whether an announcement has taken the news that a commit is settled. It does not wait for a flusher that commits seldom.
-func (a *announcements) ride(ctx context.Context, id commit.ID) bool {
-	a.mu.Lock()
-	left := rideWithin - time.Since(a.newest)
-	if left <= 0 || a.newest.Sub(a.previous) > rideWithin {
-		a.mu.Unlock()
-		return false
-	}
-	a.riders = append(a.riders, id)
-	departed := a.departed.Next()
-	a.mu.Unlock()
-
-	round.Wait(ctx, departed, left)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	i := slices.Index(a.riders, id)
-	if i >= 0 {
-		a.riders = slices.Delete(a.riders, i, i+1)
-	}
-	return i < 0
-}
-
-// depart notes that an announcement begins, and returns the commits that it settles. a.mu must be held.
-func (a *announcements) depart() (riders []commit.ID) {
-	a.previous, a.newest = a.newest, time.Now()
-	riders, a.riders = a.riders, nil
-	a.departed.Notify()
-	return riders
 }
 
 // Offer implements ingest.Feed.
@@ -66,10 +28,9 @@ func (c *Courier) Offer(outline commit.Record, rows segment.Slice) {
 	c.announced.mu.Lock()
 	before := c.announced.last[outline.Lane]
 	c.announced.last[outline.Lane] = delivered
-	settled := c.announced.depart()
 	c.announced.mu.Unlock()
 	go func() {
-		c.announce(Announcement{Outline: outline, Flusher: c.Self.Writer, Zone: c.Self.Zone, Settled: settled})
+		c.announce(outline)
 		if before != nil {
 			<-before
 		}
@@ -83,7 +44,8 @@ func (c *Courier) Offer(outline commit.Record, rows segment.Slice) {
 }
 
 // announce returns when every query node that is alive has a commit's rows, or has had its time.
-func (c *Courier) announce(a Announcement) {
+func (c *Courier) announce(outline commit.Record) {
+	a := Announcement{Outline: outline, Flusher: c.Self.Writer, Zone: c.Self.Zone}
 	var mu sync.Mutex
 	var lagging int
 	var blamed []string
@@ -111,7 +73,6 @@ func (c *Courier) tellQueryNodes(tell func(context.Context, commit.Writer)) int 
 		told[i] = make(chan struct{})
 		go func() {
 			defer close(told[i])
-			round.GrowStack()
 			ctx, cancel := context.WithTimeout(c.life, MaxLag+health.SuspectAfter)
 			defer cancel()
 			tell(ctx, to)
@@ -133,8 +94,8 @@ func (c *Courier) Committed(after commit.Position) {
 		if delivered != nil {
 			<-delivered
 		}
-		if !c.announced.ride(c.life, id) {
-			c.tellQueryNodes(func(ctx context.Context, to commit.Writer) { c.Peers.Settle(ctx, to, id) })
-		}
+		c.tellQueryNodes(func(ctx context.Context, to commit.Writer) {
+			c.Peers.Settle(ctx, to, id)
+		})
 	}()
 }

@@ -3,8 +3,7 @@
 //  1. While its record is being put, the flusher announces it to each of them.
 //  2. Each fetches its own keys: from the flusher if they share a zone, and else from
 //     that commit's reader, a query node of its own zone, which reads the segment from the bucket once for all.
-//  3. When the record has won its slot and all that are alive have the rows, the flusher settles it,
-//     with its next announcement if it is busy.
+//  3. When the record has won its slot and all that are alive have the rows, the flusher settles it.
 //     Only then does it join the snapshots of reads that carry no token for it, so they never wait.
 //
 // None of this is needed for a right answer. A node that misses a step learns
@@ -41,8 +40,6 @@ type Announcement struct {
 	Outline commit.Record
 	Flusher commit.Writer
 	Zone    string // of the flusher
-	// Settled are earlier commits, for which this stands for Peers.Settle.
-	Settled []commit.ID
 }
 
 // Request asks for a commit's rows of some keys.

@@ -913,11 +913,9 @@ type Announce struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Commit *Commit                `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The record's entries, as outlines.
-	Outline [][]byte `protobuf:"bytes,2,rep,name=outline,proto3" json:"outline,omitempty"`
-	Flusher *Node    `protobuf:"bytes,3,opt,name=flusher,proto3" json:"flusher,omitempty"`
-	Zone    string   `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	// Of the flusher's earlier commits.
-	Settled       []*Settle `protobuf:"bytes,5,rep,name=settled,proto3" json:"settled,omitempty"`
+	Outline       [][]byte `protobuf:"bytes,2,rep,name=outline,proto3" json:"outline,omitempty"`
+	Flusher       *Node    `protobuf:"bytes,3,opt,name=flusher,proto3" json:"flusher,omitempty"`
+	Zone          string   `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -978,13 +976,6 @@ func (x *Announce) GetZone() string {
 		return x.Zone
 	}
 	return ""
-}
-
-func (x *Announce) GetSettled() []*Settle {
-	if x != nil {
-		return x.Settled
-	}
-	return nil
 }
 
 type Announced struct {
@@ -2502,13 +2493,12 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\arefused\x18\a \x03(\v2\x13.pail.calls.RefusedR\arefused\"C\n" +
 	"\aRefused\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +
-	"\x02by\x18\x02 \x01(\v2\x10.pail.calls.NodeR\x02by\"\xbe\x01\n" +
+	"\x02by\x18\x02 \x01(\v2\x10.pail.calls.NodeR\x02by\"\x90\x01\n" +
 	"\bAnnounce\x12*\n" +
 	"\x06commit\x18\x01 \x01(\v2\x12.pail.calls.CommitR\x06commit\x12\x18\n" +
 	"\aoutline\x18\x02 \x03(\fR\aoutline\x12*\n" +
 	"\aflusher\x18\x03 \x01(\v2\x10.pail.calls.NodeR\aflusher\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\x12,\n" +
-	"\asettled\x18\x05 \x03(\v2\x12.pail.calls.SettleR\asettled\"E\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"E\n" +
 	"\tAnnounced\x12\x18\n" +
 	"\alagging\x18\x01 \x03(\tR\alagging\x12\x1e\n" +
 	"\n" +
@@ -2728,26 +2718,25 @@ var file_internal_cluster_calls_calls_proto_depIdxs = []int32{
 	3,  // 2: pail.calls.Refused.by:type_name -> pail.calls.Node
 	4,  // 3: pail.calls.Announce.commit:type_name -> pail.calls.Commit
 	3,  // 4: pail.calls.Announce.flusher:type_name -> pail.calls.Node
-	17, // 5: pail.calls.Announce.settled:type_name -> pail.calls.Settle
-	4,  // 6: pail.calls.Settle.commit:type_name -> pail.calls.Commit
-	4,  // 7: pail.calls.Fetch.commit:type_name -> pail.calls.Commit
-	5,  // 8: pail.calls.Fetch.want:type_name -> pail.calls.Range
-	5,  // 9: pail.calls.Await.shards:type_name -> pail.calls.Range
-	3,  // 10: pail.calls.Heartbeat.node:type_name -> pail.calls.Node
-	22, // 11: pail.calls.Heartbeat.replicas:type_name -> pail.calls.Replica
-	5,  // 12: pail.calls.Replica.keys:type_name -> pail.calls.Range
-	0,  // 13: pail.calls.Borrow.which:type_name -> pail.calls.Borrow.Which
-	33, // 14: pail.calls.Vitals.acknowledgements:type_name -> pail.calls.Vitals.AcknowledgementsEntry
-	34, // 15: pail.calls.Vitals.bucket_puts:type_name -> pail.calls.Vitals.BucketPutsEntry
-	29, // 16: pail.calls.Vitals.complaints:type_name -> pail.calls.Complaint
-	30, // 17: pail.calls.Vitals.senders:type_name -> pail.calls.Sender
-	5,  // 18: pail.calls.Scan.keys:type_name -> pail.calls.Range
-	1,  // 19: pail.calls.Scanned.outcome:type_name -> pail.calls.Scanned.Outcome
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	4,  // 5: pail.calls.Settle.commit:type_name -> pail.calls.Commit
+	4,  // 6: pail.calls.Fetch.commit:type_name -> pail.calls.Commit
+	5,  // 7: pail.calls.Fetch.want:type_name -> pail.calls.Range
+	5,  // 8: pail.calls.Await.shards:type_name -> pail.calls.Range
+	3,  // 9: pail.calls.Heartbeat.node:type_name -> pail.calls.Node
+	22, // 10: pail.calls.Heartbeat.replicas:type_name -> pail.calls.Replica
+	5,  // 11: pail.calls.Replica.keys:type_name -> pail.calls.Range
+	0,  // 12: pail.calls.Borrow.which:type_name -> pail.calls.Borrow.Which
+	33, // 13: pail.calls.Vitals.acknowledgements:type_name -> pail.calls.Vitals.AcknowledgementsEntry
+	34, // 14: pail.calls.Vitals.bucket_puts:type_name -> pail.calls.Vitals.BucketPutsEntry
+	29, // 15: pail.calls.Vitals.complaints:type_name -> pail.calls.Complaint
+	30, // 16: pail.calls.Vitals.senders:type_name -> pail.calls.Sender
+	5,  // 17: pail.calls.Scan.keys:type_name -> pail.calls.Range
+	1,  // 18: pail.calls.Scanned.outcome:type_name -> pail.calls.Scanned.Outcome
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_calls_calls_proto_init() }
