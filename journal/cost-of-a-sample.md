@@ -62,3 +62,27 @@ The old build was not run beside these, and they have others' changes too.
 
 **Scale 0.05 is missed.** It fails in its first seconds, before any flush, when two thirds of the one core go to `Add`. By the heap's profile the nodes then held about nine million series, for the fleet's three million.
 The service is split during its first scrape, and the parts create their series again while the whole still follows the commits. A part that began from a copy of the whole's tail would spare that. It was not tried.
+
+### Any split does it, early or late
+
+A model that tested this work counted the series that the tails create, in a build that could put splits off. These are runs of 50 s at scale 0.05 with one seed, by turns, on a busy machine.
+The fleet's three million series take six million creations, for two replicas.
+
+| Splits | Series created | The rules' p99 in the worst 10 s, ms | Given up |
+|---|---|---|---|
+| As they are: after 2 s into three shards, and after 4 s into eight | 11.8 and 13.5 million | 3,941, and given up | 0 and 750 |
+| Put off for 20 s, until the first scrape has ended | 14.5 million | given up | 2,031 |
+| None | 6.0 and 9.1 million | 412 and 635 | 0 and 0 |
+
+In the run with 9.1 million, the third node also loaded the whole shard. No answer was wrong in any run.
+
+So the split is the cause, but **waiting for the first scrape to end does not help**. It was worse in its one run, when all three million series had to be created again at once.
+The three query nodes share one core here, so a split brings them no CPU, and only its cost shows. Nothing was changed, since a node with cores of its own [needs the early split](hot-shards.md).
+
+## Tested by someone else
+
+- **Decoders.** Three builds decoded 24,000 drawn requests of remote write 1 and 2 and of OTLP's five kinds of point, with promoted and clashing labels, exemplars and two tenants. A quarter had damaged bytes.
+  This build's rows, ids and refusals equalled abc48587's in all. They equalled 9c8b5b76's rows in all but 63 damaged requests. Each of those now has a point more refused. Where the reply names it, that is a histogram whose buckets add up to more than its count.
+- **Retries.** 9c8b5b76 stored 1,200 such requests. This build was sent them twice more, with a flush and a kill, and no answer changed, of 53,000 series in all.
+- **`go test ./e2e` on one core** fails in both builds, since it runs eight clusters at once. Side by side twice, 3 and 4 tests failed in abc48587, and 6 and 3 in 4890e7a6.
+  Both had timeouts of the stand-in, and nodes that still refused for lack of CPU a minute after the last fault. The checker found no loss and no wrong answer.
