@@ -136,3 +136,12 @@ The long tests of hazard 24 had been exempt from the guard against starvation, t
 `TestAFullTailAnswersTheTenantsThatWriteLittle/caching` failed once in CI, when a flush returned no epoch. With the race detector and 40 copies on 32 cores, it fails 18 of 242 runs, and 26 of 256 at 686565e8.
 So it is older than the flushes without state. A tail that has run out of room tries again after a second. If room came meanwhile, a flush took it for one that keeps up, and waited for it.
 Now it is flushed from the bucket until it has caught up. `TestAFlushDoesNotWaitForATailThatHasOnlyJustGotRoom` always fails without that. Side by side on five cores, the first test failed 7 of 70 runs before, and none of 61 after.
+
+## The test of full nodes fails now and then, in two ways
+
+`TestLargeWhenEveryNodeIsFullReadsGoOnAtCapacityThoughClientsRetry` failed in CI, since a refusal took 3.21 s. It fails 5 of 48 runs at abc48587 too.
+
+1. A read on trial can wait for seconds at a full shard, prove long, and only then be refused. One that comes back to the door after its 3 s now goes on, and no refusal in 128 runs took over 3.2 s.
+   I first guessed that trials were given too late, and gave none after 1.5 s. Refusals then still took up to 5.2 s.
+2. **The other is not mended.** In 7 of 96 runs, a read that was due 35 s after the excess had ended took over 5 s, against 2 of 48 at abc48587. In those runs the nodes answered 140 a second while clients still waited, where they can do 190.
+   Probably the doors let in too little.

@@ -189,7 +189,7 @@ func (d *door) opens() time.Duration {
 // enter counts a request as under way, if it can soon. It lets go of the lock meanwhile.
 func (s *Scheduler) enter(ctx context.Context, c *caller, r *request) bool {
 	d, began := c.door, s.now()
-	if !c.strained {
+	if !c.strained || patienceAtDoor(ctx) == 0 { // a read whose trial has outlasted the time for a refusal goes on
 		c.enter(began)
 		return true
 	}

@@ -116,6 +116,19 @@ func TestOnlyTheTenantWhoseWritesWaitIsHeld(t *testing.T) {
 	})
 }
 
+func TestAReadThatComesBackAfterTheTimeForARefusalGoesOn(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		var offering sync.WaitGroup
+		defer offering.Wait()
+		offering.Go(func() { b.offer("a", 1200, 6*time.Second, 0) })
+		time.Sleep(5 * time.Second)
+		require.True(t, b.HoldsWrites("a"), "the door must be full")
+		_, task, err := b.Admit(CameAt(b.ctx, time.Now().Add(-admitTimeout)), Fresh, "a", Route{})
+		require.NoError(t, err)
+		task.End()
+	})
+}
+
 func TestStuckRequestsDoNotKeepTheirPlaces(t *testing.T) {
 	const capacity = 400
 	withBench(t, 2, func(b *bench) {
