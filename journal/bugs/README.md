@@ -716,6 +716,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [sides-5](sides-5-deltas-through-either-server.md): deltas that go through only one server of a pair can be lost
 - [streams-1](streams-1-a-cut-stream-looks-whole.md): over HTTP/1.0, a remote read that was cut looked whole
 - [streams-2](streams-2-a-hedge-cuts-a-stream.md): a hedge cut a long remote read on a cluster that had no fault
+- [streams-3](streams-3-pinning-leaves-garbage.md): scans of a tail with many records took a node past its memory
 - [stress-2, stress-1](stress-2-a-silent-connection.md): one silent connection stopped a node's writes, or its alerts, for a quarter of an hour
 - [stress-4, stress-3](stress-4-a-damaged-listing.md): one flipped bit in a listing made a strong read stale, or damaged the store
 - [TAI-1](tai-1-null-in-otlp-json.md): a `null` in OTLP JSON got its whole batch refused, or became a zero

@@ -220,15 +220,14 @@ func (sc *scanner) eachSlot(ctx context.Context, p *Pinned, g *pinnedGroup, take
 			continue
 		}
 		if !ready {
-			records := p.records[g.firstRecord:g.endRecord]
-			cuts, bytes := planPiles(records)
+			cuts, bytes := planPiles(g.records)
 			if memory := int64(bytes); memory > 0 {
 				if err := p.charge(memory); err != nil {
 					return err
 				}
 				piled = memory
 			}
-			sc.reset(g.runs, records, p.filter.MinTime, p.filter.MaxTime)
+			sc.reset(g.runs, g.records, p.filter.MinTime, p.filter.MaxTime)
 			sc.cuts = cuts
 			ready = true
 		}

@@ -26,8 +26,10 @@ type Pinned struct {
 	keys     keys.Range
 	families []*family
 	groups   []pinnedGroup
-	records  []record
 	charge   func(bytes int64) error
+	// slab takes the records of the next groups. Earlier ones have room for so many elsewhere.
+	slab      []record
+	elsewhere int
 
 	// sheets is nil unless the scan may use them. It then has no need of blocks.
 	sheets *Sheets
@@ -49,7 +51,7 @@ type Pinned struct {
 }
 
 const (
-	// These are the sizes of an element of Pinned.groups and of Pinned.records.
+	// These are the sizes of an element of Pinned.groups and of Pinned.slab.
 	pinnedGroupBytes  = int64(unsafe.Sizeof(pinnedGroup{}))
 	pinnedRecordBytes = int64(unsafe.Sizeof(record{}))
 	// borrowStep is the least that a Pinned borrows at once, so that a small one never has to.
@@ -65,9 +67,8 @@ type pinnedGroup struct {
 	pairs   pairList
 	strands series.Strands // the family's, which may change
 	needles needles
-	// The group's visible records are Pinned.records[firstRecord:endRecord].
-	firstRecord, endRecord int
-	view                   int // its place in Pinned.views, from 1, or zero
+	records []record // that are visible
+	view    int      // its place in Pinned.views, from 1, or zero
 }
 
 // idlePinned saves a scan of many jobs from growing its lists anew.
@@ -119,7 +120,7 @@ func (t *Tail) knownFrom(v signal.View, p *Pinned) int64 {
 func (t *Tail) pin(ctx context.Context, v signal.View, f *series.Filter, sheets *Sheets) (_ *Pinned, err error) {
 	p := idlePinned.Get().(*Pinned)
 	views, sheetRows := p.views, p.sheetRows
-	*p = Pinned{runsFrom: math.MinInt64, filter: f, keys: v.Keys, charge: v.Charge, borrow: v.Borrow, families: p.families, groups: p.groups, records: p.records}
+	*p = Pinned{runsFrom: math.MinInt64, filter: f, keys: v.Keys, charge: v.Charge, borrow: v.Borrow, families: p.families, groups: p.groups, slab: p.slab}
 	p.sheets, p.now, p.views, p.sheetRows = sheets, t.now(), views, sheetRows
 	defer func() {
 		if err != nil {
@@ -230,15 +231,9 @@ func (p *Pinned) pinFamilies(t *Tail, families []*family, visible func(signal.Re
 			}
 			continue
 		}
-		g.firstRecord = len(p.records)
-		p.pinRecords(g.settled, max(p.filter.MinTime, p.runsFrom), nil)
-		for part := range len(g.fullLogs) + 1 {
-			p.pinRecords(g.logPart(part), p.filter.MinTime, visible)
-			if err := p.pay(); err != nil {
-				return err
-			}
+		if err := p.pinRecords(g, visible); err != nil {
+			return err
 		}
-		g.endRecord = len(p.records)
 	}
 	return nil
 }
@@ -324,7 +319,7 @@ func (p *Pinned) pay() error {
 }
 
 func (p *Pinned) bytes() int64 {
-	return 8*int64(cap(p.families)) + int64(cap(p.groups))*pinnedGroupBytes + int64(cap(p.records))*pinnedRecordBytes + int64(sizeOf(p.views)+sizeOf(p.sheetRows))
+	return 8*int64(cap(p.families)) + int64(cap(p.groups))*pinnedGroupBytes + int64(cap(p.slab)+p.elsewhere)*pinnedRecordBytes + int64(sizeOf(p.views)+sizeOf(p.sheetRows))
 }
 
 // Release gives back p's memory.
@@ -334,21 +329,56 @@ func (p *Pinned) Release() {
 	}
 	if p.bytes() <= 8*borrowStep {
 		clear(p.groups)
-		clear(p.records)
+		clear(p.slab)
 		clear(p.families)
 		clear(p.views)
-		*p = Pinned{families: p.families[:0], groups: p.groups[:0], records: p.records[:0], views: p.views[:0], sheetRows: p.sheetRows[:0]}
+		*p = Pinned{families: p.families[:0], groups: p.groups[:0], slab: p.slab[:0], views: p.views[:0], sheetRows: p.sheetRows[:0]}
 		idlePinned.Put(p)
 	}
 }
 
-// pinRecords takes all for visible if that is nil.
-func (p *Pinned) pinRecords(log []byte, minTime int64, visible func(signal.Ref) bool) {
-	for len(log) > 0 {
-		var r record
-		r, log = nextRecord(log)
-		if t := r.time(); minTime <= t && t <= p.filter.MaxTime && (visible == nil || visible(r.commit())) {
-			p.records = append(p.records, r)
+// pinRecords never moves those of earlier groups. One list that grew would leave four times its size as garbage.
+func (p *Pinned) pinRecords(g *pinnedGroup, visible func(signal.Ref) bool) error {
+	const slabRecords, groupsInSlab = 16 << 10, 8
+	room := p.slab[len(p.slab):cap(p.slab)]
+	count := p.copyRecords(room, g, visible)
+	if count > len(room) {
+		clear(room)
+		if groupsInSlab*count > slabRecords {
+			p.elsewhere += count
+			if err := p.pay(); err != nil {
+				return err
+			}
+			g.records = make([]record, count)
+			p.copyRecords(g.records, g, visible)
+			return nil
+		}
+		p.elsewhere += cap(p.slab)
+		room = make([]record, min(max(2*cap(p.slab), groupsInSlab*count), slabRecords))
+		p.slab = room[:0]
+		p.copyRecords(room, g, visible)
+	}
+	g.records, p.slab = room[:count:count], p.slab[:len(p.slab)+count]
+	return p.pay()
+}
+
+// copyRecords copies as many as fit of the records that the scan sees of a group, and counts them all.
+func (p *Pinned) copyRecords(to []record, g *pinnedGroup, visible func(signal.Ref) bool) (count int) {
+	take := func(log []byte, minTime int64, visible func(signal.Ref) bool) {
+		for len(log) > 0 {
+			var r record
+			r, log = nextRecord(log)
+			if t := r.time(); minTime <= t && t <= p.filter.MaxTime && (visible == nil || visible(r.commit())) {
+				if count < len(to) {
+					to[count] = r
+				}
+				count++
+			}
 		}
 	}
+	take(g.settled, max(p.filter.MinTime, p.runsFrom), nil)
+	for part := range len(g.fullLogs) + 1 {
+		take(g.logPart(part), p.filter.MinTime, visible)
+	}
+	return count
 }

@@ -62,7 +62,7 @@ func (t *tallier) findPresent(p *Pinned, g *pinnedGroup, present []bool) error {
 			mark(slot)
 		}
 	}
-	for _, rec := range slices.Backward(p.records[g.firstRecord:g.endRecord]) {
+	for _, rec := range slices.Backward(g.records) {
 		for slot, points := 0, []byte(rec[recordHeader:]); len(points) > 0 && missing > 0; {
 			slot, _, points = nextPoint(points)
 			mark(slot)
