@@ -60,3 +60,12 @@ About 25 ms are serial, for an answer of 2 MB. A cold query still reads its row 
 On a node of 512 MiB, the day's dependencies and the hour's `compare` are still refused for memory.
 
 `TestColumnsAnswerAsRowsDo` asks both ways, on stores with retries in every place, lookalikes, deletions, expiry, hidden commits, two tenants and splits. It agreed on 7,200 questions of each kind with `-columns.seeds 150`.
+
+## On several nodes
+
+A model that had not written this code ran two ingesters and three query nodes, of 384 MiB to 1 GiB, on the profiles `quick`, `s3` and `hostile`. The release 9c8b5b76 wrote the start of each store,
+and every one of its requests was sent again after the upgrade. Three tenants had lookalikes, and retries in other batches and orders. In three runs, with 34 kills and pauses,
+all 9,296 answers equalled those of a build that goes by rows and was sent each span once. None was refused for memory, and `pail fsck` found no damage.
+
+Decoded directories of origins were 17% of the heap of the whole fleet's query nodes. Nearly all of that lay under the block cache's memos, which are weighed by their capacities, so it is within the cache's budget.
+A lookup of one trace keeps a whole part. To keep less, a part would have to be decoded in pieces, which was not tried.
