@@ -384,3 +384,57 @@ No run aimed at a third replica, or at a replica that stays full. One node of se
 | A starved ingester's writes; a hedge into a queue; a stopped node's scans | Each was added and removed with its rule since 686565e8, so no older demand is lost |
 | The benchmark's audit: shared counts | As strict, by reading. The slices cover the same rows, a count that is right by presumption is exact, and every other goes to the merge. **So a loss among the busiest services' lines may show only once the parts' reports are merged** |
 | The benchmark's audit: its time | **Looser.** It has 10 minutes in place of 5, and asks again after giving up if other reads were answered. No promise rests on that time, and an audit that lacks an answer still fails. The limit is back at 5 minutes, since the whole fleet's audits took one |
+
+## Runs since abc48587
+
+Buffers are now lent, messages between zones are compressed, and flushers, copies and surveys follow measured delays. That could break:
+
+| Of | Promises |
+|---|---|
+| Writes | P1, P4 to P6, P10, P12, P19, P34, P35, P43, P44, P115, P149 |
+| Tokens | P2, P13, P18, P40, P41 |
+| Freshness | P3, P36, P38, P53 |
+| Strong reads | P37, P75, P127 |
+| Peers and recovery | P9, P11, P51, P95, P100, P105, P107 |
+
+These are all the runs, with seeds that were chosen beforehand, on four or five cores that other tests shared. Every node spoilt each buffer that it put back, by an overlay of `spare.Put`.
+**None found a loss, a wrong answer or a data race.** No run aimed at P127 or P149, or had more than 32 nodes.
+
+| Commit | Program and seed | Seconds | What it had | Writes | Reads | Result |
+|---|---|---|---|---|---|---|
+| dae132c8 | witness 770101 | 200 | 3 zones, and faults aimed at flushers | 7,964 | 20,048 | all held |
+| dae132c8 | check 880101 | 180 | 3 zones, 512 MiB | 6,131 | 29,810 | all held |
+| dae132c8 | check 880102 | 150 | `-race`, six nodes on four cores | 4,900 | 11,231 | **failed:** 6 `incident`, 351 `refused`, 2,979 `unavailable` |
+| dae132c8 | check 880102 | 150 | the same without `-race`, as a control | 2,112 | 9,579 | all held |
+| 0e2fde66 | witness 770102 | 200 | all faults, `-bulk 1000`, 384 MiB | 8,981 | 17,900 | all held |
+| 0e2fde66 | witness 770103 | 120 | `-race`, five nodes | 2,708 | 4,495 | all held |
+| 777b2cc7 | bench 880103 | 150 | scale 0.02, kills, pauses and `--kill-all` | 480 a second | 9,727 | no violation, and none of 3,250,636 rows missing |
+| 777b2cc7 | witness 770104 | 150 | probes, a ledger, outages and spoilt replies | 3,274 | 5,833 | all held |
+| c9956ed7 | witness 770105 | 120 | `-race`, 3 zones, `-bulk 100` | 3,826 | 5,626 | all held |
+| 395b7343 | check 880104 | 180 | alerts, nine nodes of 384 MiB | 6,135 | 30,743 | all held |
+| 395b7343 | witness 770106 | 100 | no faults | 4,171 | 11,612 | all held |
+| 7ea18eb2 | witness 770107 | 150 | replicas that fall far behind, `-bulk 500`, 384 MiB | 6,682 | 14,989 | all held |
+| 7ea18eb2 | witness 770108 | 120 | the like with `-race` | 2,901 | 4,303 | all held |
+| 025ebf69 | witness 770109 | 100 | a ledger, 512 MiB | 4,743 | 12,193 | all held |
+| 025ebf69 | check 880105 | 150 | 3 zones, 384 MiB | 5,905 | 28,810 | all held |
+
+**In the run that failed,** the nodes did not serve a minute after the last fault, and compaction was 134 epochs behind after three. They said that they lacked CPU, and the machine's load average reached 141.
+The control points to that too, but it ran on a quieter machine. Nothing was changed for it, and the older build was not tried with `-race`.
+
+**Real nodes refused strangers:** junk after the peers' first byte, HTTP/2 in the clear, and TLS with no certificate or a foreign one. Answers stayed exact beside 300 silent handshakes, a frozen peer, and another store's node at a dead one's address.
+A node of 9c8b5b76 refuses the store. **Builds from before and after the compression both have call version 5, and misread each other.** Two such nodes kept apart and answered rightly, but logged "malformed data" and not "another release". Neither is a release.
+
+## Tests that changed since abc48587
+
+| Test | Verdict |
+|---|---|
+| `lab/sim`: strong reads share their requests | **Looser,** at 900 requests where it allowed 160. Strong reads now make 760, [on purpose](store-delays.md). It is tight about the new rule: surveys one listing apart make 996, and fail it |
+| `lab/sim`: an outage does not send every ingester off alone | Unchanged. The sender was mended, and 30 runs of 30 passed |
+| `ingest`: commits follow the bytes | As strict. Two cases moved to a store with puts of 50 ms, since a quick one now gets no copies, and two were added |
+| `peer`: traffic is counted once | As strict. It sends noise, which does not shrink |
+| `lab/sim`: the network copies each message | Right for the new contract, but the simulation cannot see a buffer that gRPC still holds. `TestARequestThatWasGivenUpArrivesWholeOrNotAtAll` does, and fails without the copy |
+| `shard`: one scan at a time chases a backlog | Stricter. As read, a scan whose commits have come may now wait up to 6 s behind one whose commits have not, where it looked again in 200 ms |
+| The other lines in `ingest`, `shard` and `cluster` | Only signatures changed |
+
+**The bound on shared runs holds nobody for ever,** since each run has a timeout and none joins its own kind. After 40 outages of up to 100 s, a refresh saw the store's return within 0.81 s, and within 0.59 s without the bound.
+**The fix of blind-4 holds.** Its seed fails without it. Of 400 new worlds with a move in two steps, none lost a page, and two [disagree as they did before](bugs/reference-7-rare-worlds-that-disagree.md).

@@ -27,6 +27,7 @@ Status: limit
 | 300643, 301392, 301182, 300723, 301112 | In two an alert is not repeated for 2 to 3 minutes, in two it pages twice, and in one its page is late | Not looked into. They are the 5 of 3,000 new seeds that disagree with the strict judge, and did so before write-offs too |
 | 581435, 581543, 581547, 581557 | A page is late, an alert pages twice, one is not repeated for 77 s, and a page is called false though it begins within its cause | Not looked into. They are 4 of 600 new seeds. A fifth [lost a page](blind-3-a-late-alert-at-a-split.md) |
 | 91001977, 91001842, 91000998, 91000912 | In two an alert pages twice, in one two pages are late, and in one a page is too short | Not looked into. They are 4 of 2,000 new seeds. A fifth [lost a page](blind-4-a-copy-that-became-an-heir.md) |
+| 77001316, 77001415 | A firing alert on logs is not repeated for over 2 minutes, while its rule moves to a slower group in two steps | Not looked into. They are 2 of 400 new worlds with such a move, and fail without the fix of blind-4 too |
 
 Seeds 20613 and 20789 page late, by the rig's doing. It refuses a node's reads until that follows an edit, and a node that has never committed takes that for an outage of unknown length.
 
