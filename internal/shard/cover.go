@@ -12,8 +12,12 @@ import (
 	"pail/internal/store/commit"
 )
 
-// mostAwaited is how many commits a scan waits for at a time. A replica that lacks as many is far behind.
-const mostAwaited = fetchesAtOnce / 4
+const (
+	// mostAwaited is how many commits a scan waits for at a time. A replica that lacks as many is far behind.
+	mostAwaited = fetchesAtOnce / 4
+	// turnFor is about how long it takes to fetch those. A turn ends then, since the next scan may not need the one that is stuck.
+	turnFor = 200 * time.Millisecond
+)
 
 var errStopped = refusal.Unavailable.Errorf("this node is stopping: try another")
 
@@ -91,6 +95,10 @@ func (s *Server) catchUp(ctx context.Context, deadline time.Time, r *replica, te
 		sched.From(s.life).Refused("tail_full")
 		return errNoRoom
 	}
+	var turnEnds <-chan time.Time
+	if len(missing) == mostAwaited {
+		turnEnds = time.After(turnFor)
+	}
 	fetches := make([]*fetch, len(missing))
 	for i, id := range missing {
 		fetches[i] = s.fetch(id)
@@ -105,6 +113,8 @@ func (s *Server) catchUp(ctx context.Context, deadline time.Time, r *replica, te
 					return fetches[i].err
 				}
 			case <-changed:
+				return nil
+			case <-turnEnds:
 				return nil
 			case <-ctx.Done():
 				return fmt.Errorf("commit %s has not arrived: %w", id, ctx.Err())

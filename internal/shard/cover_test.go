@@ -73,3 +73,33 @@ func TestOnlyTheGapsOfALoadedReplicaAreUrgent(t *testing.T) {
 		require.Equal(t, []bool{false, true}, urgency)
 	})
 }
+
+func TestAScanDoesNotWaitBehindOneWhoseCommitIsStuck(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		g.start()
+		records := g.reader.HoldGets(commit.CommitsFolder)
+		for range mostAwaited {
+			g.write()
+		}
+		g.reader.Refresh()
+		earlier := g.snapshot()
+		g.writer.Ingest = nil // another lane
+		last := g.write()
+		stuck := g.reader.HoldGets(last.Key())
+		for range mostAwaited {
+			g.write()
+		}
+		onlyTheOther := g.snapshot()
+		onlyTheOther.Frontier = commit.NewFrontier(commit.Position{Lane: last.Lane, Next: last.Seq + mostAwaited})
+		first, second := g.meanwhile(onlyTheOther), g.meanwhile(earlier)
+		began := time.Now()
+		records.Release()
+		times, err := second()
+		require.NoError(t, err)
+		require.Equal(t, upTo(mostAwaited), times)
+		require.LessOrEqual(t, time.Since(began), turnFor)
+		stuck.Release()
+		_, err = first()
+		require.NoError(t, err)
+	})
+}
