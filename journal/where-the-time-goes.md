@@ -219,7 +219,7 @@ It took 130 core-hours, of which 25 passed before it was given back, and had cb5
   The two earlier runs had such windows too, at no cost. So on slow hosts, a second flusher on a fit machine may be worse than a first on one that is slightly slow. That was not tried.
 - **No tail loaded for 25 s after the replacement.** One of the stand-in's 24 servers lost half of its time to its host, and every tail needs some segment from each. Hedges, and nodes that read past their late readers, then gave it 14,000 connections.
   So Pail still adds load to a part of the store that is slow. Its windows go by all reads together, of which 96% were quick.
-- **Waiting scans took 18% of the query nodes' CPU meanwhile.** A thousand on each node looked five times a second for what was missing, under the lock that commits need. They now wait for their turn. That has not run on the fleet.
+- **Waiting scans took 18% of the query nodes' CPU meanwhile.** A thousand on each node looked five times a second for what was missing, under the lock that commits need. They now wait for their turn, which lasts 200 ms at most. That has not run on the fleet.
 
 ## What the three runs can and cannot show
 

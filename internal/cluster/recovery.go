@@ -19,8 +19,8 @@ import (
 //
 //  1. It loads the shards that nobody serves, since reads are waiting for them.
 //  2. Once its own are served it flushes them. If it is starved of CPU it waits for the other nodes' too, which may share its cores.
-//  3. Once every shard is served and its own flushes have caught up, it takes on its second replicas: one of each signal
-//     at a time, none whose flushes are late, and none while it is starved or its reads are waiting for a core.
+//  3. Once every shard is served and its own flushes have caught up, it takes on its second replicas: none whose flushes are late,
+//     and none while it is starved or its reads are waiting for a core. While other nodes load too, it takes one of each signal at a time.
 //  4. Once no shard is loading, it merges.
 //
 // The later steps take several times the work of the first, and share the bucket, the links and often the cores with it.
@@ -133,7 +133,14 @@ func (r *recovery) putsOff(now situation, kind signal.Kind, span keys.Range) boo
 	if !isSecond(asked) {
 		return false
 	}
-	return now.starved || now.readsWait || slices.ContainsFunc(now.roster.Shards[kind], func(s catalog.Replicas) bool {
+	return now.starved || now.readsWait || othersLoad(now) && slices.ContainsFunc(now.roster.Shards[kind], func(s catalog.Replicas) bool {
 		return s.Keys.Lo < asked.Keys.Lo && isSecond(s) && !now.late(kind, s.Keys)
 	})
+}
+
+// othersLoad reports whether any other node is loading a shard. One that returns alone is little load on the
+// rest, and until it is done, the next death costs some shards their last replica.
+func othersLoad(now situation) bool {
+	isOther := func(id commit.NodeID) bool { return id != now.self }
+	return slices.ContainsFunc(slices.Concat(now.roster.Shards[:]...), func(s catalog.Replicas) bool { return slices.ContainsFunc(s.Loading, isOther) })
 }

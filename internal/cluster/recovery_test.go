@@ -120,3 +120,17 @@ func TestAFullShardGetsItsSecondReplicaThoughItsFlushesAreLate(t *testing.T) {
 	roster.Shards[signal.Metrics][2].Loading[0] = self
 	require.True(t, r.putsOff(now, signal.Metrics, hot), "reads have no replica at all of its own first shards")
 }
+
+func TestANodeThatReturnsAloneTakesAllItsSecondReplicasAtOnce(t *testing.T) {
+	const self, other, third commit.NodeID = 1, 2, 3
+	roster := new(catalog.Roster)
+	for i := range uint64(3) {
+		roster.Shards[signal.Logs] = append(roster.Shards[signal.Logs], catalog.Replicas{Keys: keys.One(i), Serving: []commit.NodeID{other}, Loading: []commit.NodeID{self}})
+	}
+	r := &recovery{began: time.Now()}
+	now := situation{roster: roster, self: self, late: func(signal.Kind, keys.Range) bool { return false }}
+	require.False(t, r.putsOff(now, signal.Logs, keys.One(2)))
+
+	roster.Shards[signal.Traces] = []catalog.Replicas{{Keys: keys.All, Serving: []commit.NodeID{other}, Loading: []commit.NodeID{third}}}
+	require.True(t, r.putsOff(now, signal.Logs, keys.One(2)))
+}

@@ -11,3 +11,4 @@ Status: fixed
 **Fix.** Leaving rows out makes the followers go back again, once the rule has evaluated rows of its own (`rules/pass.go`).
 
 **Test.** That seed is in `TestBakeriesThatOnceDisagreedAgree`, and failed in each run before.
+With the fix, those 2,000 seeds lost no page, and 2,000 more from 92000000 all agreed.
