@@ -33,3 +33,15 @@ These ran side by side, once, at scale 0.06 for 200 s, with a query node killed 
 | Returns that took over 10 s, of 20 | 6 | 2, the first two |
 | Write then read, p99, ms | 293 | 268 |
 | Its three worst 10 s | 1,476, 1,432, 827 | 405, 330, 299 |
+
+The first comparison was then repeated with f4f5b9a1, three times side by side on 16 cores each. The one with 36f832a was by turns, at scale 0.05 for 300 s, without kills or zones. No answer was wrong in either.
+
+| | 9c8b5b76 | f4f5b9a1 | 36f832a | f13a6130 |
+|---|---|---|---|---|
+| Write then read, the worst 10 s, ms | 318, 326, 292 | 308, 298, 301 | 642, 688, 661 | 311, 316, 319 |
+| Visible without a token, p99 | 103, 109, 118 | 111, 114, 115 | 497, 595, 515 | 30, 33, 32 |
+| A search of traces, p99 | 342, 293, 299 | **418, 327, 422** | 202, 165, 133 | **337, 354, 332** |
+| A strong rule, p99 | | | 435, 420, 414 | 149, 164, 150 |
+| A search of logs, median | | | 7.8, 6.4, 7.5 | **14.5, 12.9, 15.9** |
+
+Why the searches of traces are slower was not looked into.
