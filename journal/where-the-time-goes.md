@@ -239,3 +239,14 @@ What is left, in order:
 2. A new replica takes 5 to 45 s to warm six minutes from a dozen small blocks, each of which repeats every series. First flushes and waiting reads share its cores.
 3. Two flushers on one machine.
 4. No stage is within twice its floor, and none is over a tenth of the whole.
+
+## Eighty minutes
+
+No run at this scale has had an hour of data, and one machine holds a tenth of it. The questions for one run of 82 minutes, in real time:
+
+1. Do merges, caches and searches hold on an hour of the fleet's data? Minutes 60 to 70 stay calm, and give the figures.
+2. What does a rolling upgrade cost under this load? The run begins on 060914c1, and every node is replaced in turn by the last build from about minute 40. That leaves time to mend what the first 40 minutes show.
+3. On that store, what do a kill every 10 s, a lost zone, a lost third and the replacement of all query nodes cost?
+
+Then the same machines run 1,000 nodes at scale 0.3 for four minutes, and lose a third. On one machine so many nodes collapse for want of cores, which says nothing about Pail's coordination.
+The stand-in's machines get four cores in place of three, since it must keep some 500 GB.
