@@ -79,7 +79,7 @@ func TestTheRunbookFindsPodsByALabelOfTheManifests(t *testing.T) {
 }
 
 func TestTheTestsOfWhatTheModelLeavesOutExist(t *testing.T) {
-	table := found(t, "docs/architecture.md", `(?s)\| Not in the model (.*?)\n\n`)[0]
+	table := found(t, "spec/design.md", `(?s)\| Not in the model (.*?)\n\n`)[0]
 	var sources strings.Builder
 	for _, pattern := range []string{"../*/*_test.go", "../*/*/*_test.go", "../*/*/*/*_test.go"} {
 		files, err := filepath.Glob(pattern)

@@ -13,11 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// layers maps each folder in the last listing of docs/architecture.md to its line there.
+// layers maps each folder in the last listing of CONTRIBUTING.md to its line there.
 type layers map[string]int
 
 func readLayers(t *testing.T, tree fs.FS) layers {
-	page, err := fs.ReadFile(tree, "docs/architecture.md")
+	page, err := fs.ReadFile(tree, "CONTRIBUTING.md")
 	require.NoError(t, err)
 	parts := strings.Split(string(page), "```")
 	f := layers{}
@@ -73,7 +73,7 @@ func TestImportsRunDownward(t *testing.T) {
 	for pkg, imports := range productImports(t, tree) {
 		from := layers.folder(pkg)
 		used[from] = true
-		if !assert.NotEqual(t, ".", from, "%s is on no layer of docs/architecture.md", pkg) {
+		if !assert.NotEqual(t, ".", from, "%s is on no layer of CONTRIBUTING.md", pkg) {
 			continue
 		}
 		for _, imported := range imports {
@@ -89,6 +89,6 @@ func TestImportsRunDownward(t *testing.T) {
 		}
 	}
 	for folder := range layers {
-		assert.True(t, used[folder], "docs/architecture.md lists %s/, which holds no package", folder)
+		assert.True(t, used[folder], "CONTRIBUTING.md lists %s/, which holds no package", folder)
 	}
 }

@@ -70,17 +70,17 @@ scale, because each query node polls every lane.
 
 | Key | Holds | Written |
 |---|---|---|
-| `store` | the store's id, secret and [format](../docs/architecture.md#formats) | if absent, after the first checkpoint, and If-Match when the format rises or the catalog is rebuilt |
+| `store` | the store's id, secret and [format](../spec/design.md#formats) | if absent, after the first checkpoint, and If-Match when the format rises or the catalog is rebuilt |
 | `lanes/<lane>`, `lanes2/<lane>` | a lane's kind and its writer's address, twice, so that a survey finds the lane if either vanishes | before the lane's first commit |
 | `lanesnew` | the **roll**: the lanes that took a write before a checkpoint listed them. If it is lost, surveys list all slots until the leader has made it again | If-Match, beside such a lane's first upload, whose write waits at most 2 s for it |
-| `segments/<lane>/<n>` | one flush: the chunks of all signals and tenants, in key order. Now and then a [correction](../docs/architecture.md#when-a-record-is-lost) | once |
+| `segments/<lane>/<n>` | one flush: the chunks of all signals and tenants, in key order. Now and then a [correction](../spec/design.md#when-a-record-is-lost) | once |
 | `commits/<lane>/<seq>` | a record that names segments or proposes blocks, or a fence | if absent |
 | `blocks/<lane>/<n>` | Parquet of one signal | once |
 | `access` | [credentials and tenants' limits](../docs/security.md), if any were ever set | If-Match |
 | `guarded` | the last version of `access` that had authentication on. It shows that `access` must exist | If-Match, once authentication is on |
 | `quota/<hash of tenant>.2` | the active series of a tenant with a [series limit](../docs/security.md#past-the-series-limit). No row depends on it | If-Match |
 | `catalog/current` | the checkpoint | If-Match |
-| `catalog/roster` | a recent [roster](../docs/architecture.md#the-leader). No answer depends on it | If-Match |
+| `catalog/roster` | a recent [roster](../spec/design.md#the-leader). No answer depends on it | If-Match |
 | `catalog/pages/<generation>-<random>` | a part of one of the checkpoint's long lists | once |
 | `witness` | a copy of a recent checkpoint, and of `store` | if absent when the store is made, and If-Match before anything is deleted |
 | `retention` | the version of the retention, if it has been set, or a repair has rebuilt the catalog or given rows up | If-Match |

@@ -92,7 +92,7 @@ after they were started together, for 10,800 PUTs and 15,600 GETs. An idle inges
 
 They did not carry scale 0.03. Writes went through, with a p99 of 240 to 440 ms, before and after 304 nodes were killed. But the p99 of
 write-then-read rose from 0.7 s to 19 s in the 40 s before the kill, and reads had not come back 50 s after it. We have no profile.
-The likely cause is in [ten-times.md](../docs/ten-times.md): with this many ingesters nearly every write is a commit, and each
+The likely cause is in [ten-times.md](ten-times.md): with this many ingesters nearly every write is a commit, and each
 commit is two messages to each of 240 nodes that have half a core.
 
 **The second try**, at 1cbfa37, had 765 + 240 nodes on 280 cores, and [fewer commits](many-nodes.md#fewer-commits-among-very-many-ingesters). It carried scale 0.1, with a p99 of 324 to 430 ms once

@@ -29,7 +29,7 @@ A damaged record of proposals is simply rejected.
 If a segment is damaged, its record still says which signal, keys and tenants each lost section had. That is a **hole**.
 A query that could need it fails with 500, and all others are answered. A flush goes on around it and
 lists it in the checkpoint, which keeps the record and the segment from being swept. The shard's owner tries it
-every 10 s, and writes its rows as a block once it can be read again. A damaged record [becomes a hole too](../docs/architecture.md#when-a-record-is-lost).
+every 10 s, and writes its rows as a block once it can be read again. A damaged record [becomes a hole too](../spec/design.md#when-a-record-is-lost).
 
 Say a record that names one segment of a tenant's logs is corrupt or missing. Only that tenant's queries of those logs fail, and `pail repair` makes the record again.
 

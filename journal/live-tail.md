@@ -28,7 +28,7 @@ The catalog has that span for each block. So a tail that catches up opens only t
 
 The tail sends at its client's pace. After each 256 KiB it pings and waits for the pong, so it sends that much in a round trip at most. A client that takes over 30 s for so much is dropped.
 A slow client is also closed, with status 1013, if queries, writes or other tenants wait for memory during 30 s of sending it one step.
-A tenant's tails have a [share of the memory](../docs/architecture.md#sharing-cores-and-memory) apart from its queries. If slow ones fill it, its other tails on that node wait for them.
+A tenant's tails have a [share of the memory](../spec/design.md#sharing-cores-and-memory) apart from its queries. If slow ones fill it, its other tails on that node wait for them.
 
 A tail can catch up from anywhere within the retention, since [blocks say which commits brought their lines](#the-cursor).
 It does so in steps, each no larger than a query, and a retried write is sent once however late the retry is.

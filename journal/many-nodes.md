@@ -129,4 +129,4 @@ Their cores and memory were the same in all three, within 7%.
 
 Every commit still sends two messages to every query node, with rows or without. That made scale 0.01
 on 200 + 60 cost 9.5 cores, before the heartbeats were slowed, where 2 + 2 take 0.6. And every scan carries the whole frontier.
-[ten-times.md](../docs/ten-times.md) says where those lead.
+[ten-times.md](ten-times.md) says where those lead.

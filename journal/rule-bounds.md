@@ -77,7 +77,7 @@ of 1 GiB and three cores at 6aee70d, another tenant's rule was at most 1.24 s ol
   evaluation if any rule is in LogQL, reads what the group writes, or uses `topk`, `bottomk`, `limitk`, `info`, `start()`,
   `end()`, `step()` or `range()`. Such a group catches up only while an evaluation takes less than its interval.
   Once it has lost 5 minutes by being slower than that, it leaves out enough evaluations to keep up. They are counted as missed.
-- A tenant's rules have a [share of the cores and memory](../docs/architecture.md#sharing-cores-and-memory) apart from its clients'. Each group that is being evaluated counts as 2 MiB of the tenant's
+- A tenant's rules have a [share of the cores and memory](../spec/design.md#sharing-cores-and-memory) apart from its clients'. Each group that is being evaluated counts as 2 MiB of the tenant's
   memory, so a node evaluates up to about 170 of its groups at once for each GiB, and the rest wait in order.
   A group whose answers, new alerts and writes take more counts as that much. If there is no room for them, it gives all back, waits for room, and makes the evaluation then.
 - A rule does not wait for what only its templates' queries read in other groups. A tenant's rules may form 200,000 pairs of a reader

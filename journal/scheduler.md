@@ -7,7 +7,7 @@ took away another tenant's reads for a minute. Every earlier [overload](overload
 turns for cold scans, turns for decoding, and twelve fixed fractions of the memory that added up to more than all of it. None of them knew about flushes or merges.
 Several judged the CPU by how late a timer fired, which the simulation cannot see.
 
-[The architecture](../docs/architecture.md#sharing-cores-and-memory) describes what replaced them. This page is about the choices.
+[The architecture](../spec/design.md#sharing-cores-and-memory) describes what replaced them. This page is about the choices.
 
 ## How long work gives way
 

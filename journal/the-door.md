@@ -7,7 +7,7 @@ far more than six query nodes could do. The query nodes then refused scans thems
 had been scanned elsewhere. On three cores the forty-node check ended with a median read of 20 s, and 12 nodes did not serve a minute after its last fault.
 Even with a better door alone, after a fault the nodes sent about 700 pings, 450 hedges to peers and 550 hedges to the bucket in each second, and answered no read.
 
-[The architecture](../docs/architecture.md#sharing-cores-and-memory) describes what is there now. Every figure here is one run, on a machine whose other cores were busy.
+[The architecture](../spec/design.md#sharing-cores-and-memory) describes what is there now. Every figure here is one run, on a machine whose other cores were busy.
 
 ## The signal
 

@@ -32,7 +32,7 @@ The sizes of formats and the estimates of what something costs are left out. The
 | Late commits | `ingest` | Writes go again after **300 ms**, or 2.5 times the usual time if that is more. A flusher confirms a hand-over a quarter of that time earlier, and at least 100 ms. A starved sender waits 1.5 s for a flusher that answers, stays with the crew and the next two until they fail or are dead, and reaches one further past the unable in 3 s. After 3 lost hand-overs an ingester flushes alone for 3 s. While it is starved, only one that has hung for 3 s and failed is lost. A new ingester holds its writes for up to 3 s until it is listed, or 30 s while it is starved. A write is refused after **15 s**, and new ones once any has waited 6 s. A write of over two segments (the bytes that go up in 400 ms, and at least 2 MiB) is large: it travels apart from the others and beside them, a flusher uploads one at a time, it is not late before its bytes would have gone at 2 MB/s, and its wait refuses only its own tenant. An ingester owes at most 512 KiB of buffered writes. If it still owes any 1 s after SIGTERM, it sets its other uploads aside for them, uploads them beside the registration of a new lane if it has none, and hands them to one more peer every 3 s |
 | Delivery | `delivery` | A reader keeps a new commit for 4 s, and an old one for a minute. A new replica that lacks 128 commits waits up to 12 s for each flush, until it lacks fewer, or 4 min if it is 95 s and 4,096 commits behind. Up to 16 query nodes flush such a backlog, after waiting up to 5 intervals for the metrics. Fetching a new commit may take 3 s. After half of that an old one is also read from the bucket, 128 at a time among all query nodes, or one on each. A busy flusher waits up to 200 ms for its next announcement to settle a commit. Token reads may fetch 4% of the bytes straight from another zone, and save up 8 MiB |
 | Replicas | `shard`, `cluster` | They are looked over every **second**. An announced commit may take 5 s, and a draining replica lasts 10 s, or 1 s after a split. A node fetches 128 commits at once, within a window of 1 MiB up to 1/8 of the tails' memory, which shrinks when fetches take 100 ms longer than the quickest. Costs are averaged over 1 min, and bytes over 5 epochs, in which the 4 largest commits count only as much as the next. A new replica's reads ramp up over 10 s |
-| Tails | `shard`, `metrics` | They may take **half** of what the program's 64 MiB leave of `--memory`. A signal leaves each other one room to double, between 1/16 and 1/3 of that. The [four steps](../docs/architecture.md#replicas) come at 1/4, 1/2 and 4/5 of its room, and when one replica has 8 times what is free. Metrics are cached for 6 min, and for 70 min if their name was asked for within **24 h**. Two scans at a time, of different tenants, may read the blocks that are yet to be loaded, and a tenant then rests for 3 times as long. A failed load of the hour is tried again after 1 s, doubling up to 1 min |
+| Tails | `shard`, `metrics` | They may take **half** of what the program's 64 MiB leave of `--memory`. A signal leaves each other one room to double, between 1/16 and 1/3 of that. The [four steps](../spec/design.md#replicas) come at 1/4, 1/2 and 4/5 of its room, and when one replica has 8 times what is free. Metrics are cached for 6 min, and for 70 min if their name was asked for within **24 h**. Two scans at a time, of different tenants, may read the blocks that are yet to be loaded, and a tenant then rests for 3 times as long. A failed load of the hour is tried again after 1 s, doubling up to 1 min |
 | Proofs | `query`, `catalog` | A proof is good for **10 s**, renewed every second, and used once it is 500 ms old. A node borrows one at most every 10 ms. It makes one at most every [20 to 150 ms](store-delays.md), or every 40 ms for each lane whose writer is silent, up to 3 s. It makes 6 at once, for 20 s at most, reading 16 lanes at once. After one with 16 silent lanes it avoids making another for 20 s, and makes none while it is starved, unless it leads. The checkpoint's survey reads 96 lanes at once and 64 proposals of each. It waits 150 ms for a lane's writer, and lists a lane after 2 slots. An ingester waits 300 ms for a query node's proof |
 | Queries | `query` | A query may take **2 min**, start 8 times and carry 10,000 tokens. It waits 6 s for a proof and 6 s for its shards, or 500 ms for them at consistency `any`. A tenant's reads of several shards may have scans of 48 KiB under way from one node in 1/4 of a task's memory, and always 512 scans or 8 reads. Others wait 3 s for room. A scan's request to the bucket may take 20 s, plus time for its bytes. A query is computing while it has 1/20 of a core, and may lose 1/10 of its time and still get 422 |
 | Flushing tails | `compact`, `shard` | A shard is flushed every **`--compact-interval`**, but not before its oldest rows have waited half of that. A flush has one core, unless memory is short or they have waited 10 s more than one and a half intervals. After 10 s a failed flush or a hole is tried again, and the second replica steps in half an interval after that. A flush takes 1/64 of `--memory` at a time, or 256 MiB if that is less, and may leave out 8 chunks that make it panic |

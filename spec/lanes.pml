@@ -1,4 +1,4 @@
-/* The commit protocol of docs/architecture.md, for one lane, with no clock anywhere.
+/* The commit protocol of spec/design.md, for one lane, with no clock anywhere.
  *
  * Every process may pause for ever between two bucket requests (a crash), every
  * reply to a commit may be lost, and every PUT may land again arbitrarily late.
@@ -7,7 +7,7 @@
  * slot and the empty one after it. That shows the same, since records won all slots before one that is taken.
  * Not modelled: shards, block merges, the counting of retried writes, the witness, rebuilding
  * the catalog, retired lanes, formats, deleted slots, and the early sweep of losing copies.
- * docs/architecture.md names their tests. */
+ * spec/design.md names their tests. */
 
 #define N 2                      /* commits the writer attempts */
 /* With VANISHING, something else may delete the registration. Those runs have one checkpointer, since both

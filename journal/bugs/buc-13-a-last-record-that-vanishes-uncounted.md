@@ -8,7 +8,7 @@ Status: limit
 
 **Fix for a commit that had settled.** Even the query nodes that had shown the write lost it again, once the leader had fenced the empty slot and the lane was retired.
 Now the leader asks a query node for the settled commits before it fences. It counts those that it had not found, and fences the slot after them.
-A replica that holds the rows flushes them, and nothing is lost. If none does, the record is a [lost one](../../docs/architecture.md#when-a-record-is-lost): reads are refused, and a repair brings the rows back from their segment.
+A replica that holds the rows flushes them, and nothing is lost. If none does, the record is a [lost one](../../spec/design.md#when-a-record-is-lost): reads are refused, and a repair brings the rows back from their segment.
 lab/sim: TestADeadWritersLastRecordThatVanishesIsNotMissedIfItsPeersHadHeardOfIt and TestAVanishedLastRecordThatWasCountedOnAPeersWordIsRefusedUntilItIsRepaired failed without it.
 
 **Cost.** One call between nodes for each checkpoint that fences any lane, for which the fences wait 300 ms at most. No request to the bucket, and no format changed. Only commits that happened are counted, so the model in `spec/` is as it was.

@@ -1,4 +1,4 @@
-// Package bench runs the benchmark of docs/benchmark.md against nodes that it
+// Package bench runs the benchmark of lab/bench/README.md against nodes that it
 // knows only by their HTTP interface. Arrivals are open-loop and timed from
 // when they were due, and every answer is checked against the history of writes.
 package bench

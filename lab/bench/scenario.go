@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Event is what happens in a scenario. docs/benchmark.md describes each.
+// Event is what happens in a scenario. lab/bench/README.md describes each.
 type Event string
 
 // The events.

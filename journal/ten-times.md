@@ -1,12 +1,12 @@
 # What breaks first at ten times the fleet
 
-Ten times [scale 1](benchmark.md) is 2,000 ingesters and 600 query nodes, with 40M samples and 20,000
-queries a second. Nobody has run that. What [has been run](performance.md#the-whole-fleet) breaks much sooner, and in catching up.
-At scale 1, reads do not return after all query nodes are replaced. An earlier build's 1,014 nodes did not get over the loss of a third.
+Ten times [scale 1](../lab/bench/README.md) is 2,000 ingesters and 600 query nodes, with 40M samples and 20,000
+queries a second. Nobody has run that. What [has been run](../docs/performance.md#the-whole-fleet) breaks much sooner, and in catching up.
+When this was written, reads at scale 1 did not return after all query nodes were replaced. An earlier build's 1,014 nodes did not get over the loss of a third.
 Nodes also cost by themselves: 246 took 98 cores at scale 1, and 1,014 took 76 for 0.3 of that load.
 **Every figure below is extrapolated** from the code, and so is the order.
 
-Under a steady load, the bucket is not what breaks. Lanes do not contend and each has folders of its own. They [follow the bytes](../journal/flushers.md) and
+Under a steady load, the bucket is not what breaks. Lanes do not contend and each has folders of its own. They [follow the bytes](flushers.md) and
 not the ingesters, and so do the frontiers, the surveys and the commits that a lost shard must load. What is left comes from two facts:
 **any lane carries any key**, so every owner must know of every commit, and a zone flushes at most 50 times a second while its segments have room.
 
@@ -30,7 +30,7 @@ panels across all services a second, each to at least 600 shards. Such a query a
 roster, about 200 KB, to all of them, so it makes at most one in 2.6 s. The cure is to send only what has changed.
 
 When a third of the nodes are lost at random, a ninth of the shards lose both owners, and queries on them are refused until their tails are read
-from the bucket. Give nodes a `--zone`, and losing a zone loses no shard, and [moves none](architecture.md#when-nodes-are-lost), but the survivors need the cores for all the reads.
+from the bucket. Give nodes a `--zone`, and losing a zone loses no shard, and [moves none](../docs/architecture.md#when-nodes-are-lost), but the survivors need the cores for all the reads.
 
 ## What to do instead
 
