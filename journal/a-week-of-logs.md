@@ -6,7 +6,7 @@ The fleet's searches name one service and one hour. On a week of varied text, wi
 an attribute or an address read every block, `a|b` took a hundred times as long, and `topk` over many values was refused. `pail-lab week` shows it.
 
 The figures below are warm milliseconds for 5 million lines on two shared cores, each the median of three in one run. They vary by a third or more between runs.
-[comparison.md](../docs/comparison.md#a-week-of-logs) has the result at 20 million.
+[comparison.md](comparison-runs.md#a-week-of-logs) has the result at 20 million.
 Stored counts and a second index came later: see [log-seconds.md](log-seconds.md) and [log-needles.md](log-needles.md).
 
 ## Counts

@@ -52,7 +52,7 @@ These ratios to VictoriaMetrics are from the old build, the new one and the peer
 I had expected the columns alone to halve the week, and they gained nothing. Its blocks overlap in time, as late rows make them, so most series fell back to being merged point by point.
 Parts are now cut into stretches by their times alone, and stay packed.
 
-[The comparison](../docs/comparison.md#kubernetes-metrics) has the last runs: 0.79 and 0.52, where the old build's own run had 1.07 and 0.83. Not all of that is this work.
+[The comparison](comparison-runs.md#kubernetes-metrics) has the last runs: 0.79 and 0.52, where the old build's own run had 1.07 and 0.83. Not all of that is this work.
 The path of a request got shorter meanwhile, and the benchmark now waits 80 s for Pail's last merges, where it waited 10. It always forced those of the peer.
 
 | Single questions, in ms | Before | After |
