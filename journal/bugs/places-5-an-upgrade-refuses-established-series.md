@@ -9,7 +9,7 @@ A rolling restart of 872a33df alone had 163 such writes, and 20 faults with only
 
 **Cause.** At a change of keeper, two nodes judge for a moment. One of 872a33df gives a place in memory, and tells the bucket up to 30 s later. The other has listed the stored series once, and may have done so before that.
 
-**Attempt.** The keeper listed the stored series anew for each write that would lose one, and the marked test passed. But a tenant at its limit was then listed 60 times in a minute, and each write waited for that, which is [places-1](places-1-an-upgrade-lists-the-series-for-ever.md) again.
+**Attempt.** The keeper listed the stored series anew for each write that would lose one, and the marked test passed. But a tenant at its limit was then listed 60 times in a minute, and each write waited for that, which is [places-1](places-1-an-upgrade-listed-again-and-again.md) again.
 Nor can any change to this build stop one judge of 872a33df from refusing what another has given.
 
 **Fix.** [Format 5](../format-version.md#format-5) is raised with all older nodes stopped, so no such judge runs beside this build. Its marked test went with the code for it.
