@@ -59,7 +59,7 @@ type serveCommand struct {
 	Alertmanager  []string          `placeholder:"URL" help:"Send alerts to this Alertmanager. Repeat it for each of a cluster, and give every query node the same."`
 	ExternalURL   string            `placeholder:"URL" help:"Where people reach Pail's page. Each alert then links to its query. Give every query node the same."`
 	ExternalLabel map[string]string `placeholder:"NAME=VALUE" mapsep:"," help:"Add this label to every alert that lacks it. Repeatable. Give every query node the same."`
-	// NoHedging saves the requests that hedges make, which were 7% more puts at 36f832a. It is off because the store's stalls then
+	// NoHedging saves the requests that hedges make, which were 7% more puts when measured. It is off because the store's stalls then
 	// show: the p99 of write-then-read was 3,787 to 4,958 ms, against 566 to 668 with hedges. Turn it on only to measure what
 	// hedging gains. See journal/commit-protocol.md.
 	NoHedging bool `hidden:"" help:"Never hedge a request to the bucket. For measurements."`
