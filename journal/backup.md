@@ -106,5 +106,5 @@ So if the source has blocks that are later than every checkpoint, a missing comm
 
 ## What is left
 
-- Of 200 more seeds, from 8800, one fails now and then: [restores-1](bugs/restores-1-a-frozen-nodes-record.md). The salvages passed all of them.
+- Of 200 more seeds, from 8800, one failed now and then: [restores-1](bugs/restores-1-a-frozen-nodes-record.md). The salvages passed all of them.
 - Spans in a backup have no way back into a live store.

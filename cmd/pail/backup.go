@@ -45,10 +45,11 @@ type restoreCommand struct {
 	// These have no variables, so that no environment can accept a loss or let revoked credentials in.
 	Salvage         bool `env:"-" help:"Take a sync tool's copy, a bucket that was rolled back, or a damaged store or backup. Keep what can be read, and name what is missing."`
 	KeepCredentials bool `env:"-" help:"Keep the credentials, issuer and groups of the newest backup, though some may have been revoked since."`
+	OldNodesEnded   bool `env:"-" help:"Allow a prefix where the old store has lived, since you have ended all its nodes. One that is only frozen or cut off can delete restored rows there."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	opt := backup.RestoreOptions{At: c.At, KeepCredentials: c.KeepCredentials, Random: random, Progress: newProgress()}
+	opt := backup.RestoreOptions{At: c.At, KeepCredentials: c.KeepCredentials, OldNodesEnded: c.OldNodesEnded, Random: random, Progress: newProgress()}
 	return c.copy(ctx, c.From, c.Bucket, func(ctx context.Context, from connection, to *bucket.Client) (restored printable, err error) {
 		if c.Salvage {
 			fmt.Fprintln(os.Stderr, "pail: reading every object of the source, before any is copied")

@@ -148,3 +148,16 @@ func TestAStoreOfAnEarlierFormatIsBackedUpOrSalvagedWhole(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreTakesTheOldPrefixOnlyOnceItsNodesHaveEnded(t *testing.T) {
+	m := newManual(t)
+	require.NoError(t, os.CopyFS(m.dir(), os.DirFS("testdata/old-stores/872a33df/bucket")))
+	m.pail("backup", "--to", m.buckets+"backups")
+	require.NoError(t, os.RemoveAll(m.dir()))
+	restore := []string{"restore", "--from", m.buckets + "backups", "--bucket", m.bucket + "/"}
+	assert.Contains(t, m.refused(restore...), "end every old node for good and add --old-nodes-ended")
+	assert.Contains(t, m.refused(append(restore, "--salvage")...), "the old store has lived at this prefix")
+	assert.NoDirExists(t, m.dir())
+	m.pail(append(restore, "--old-nodes-ended")...)
+	assert.Contains(t, m.pail("fsck"), "No damage found")
+}

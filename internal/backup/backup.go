@@ -19,6 +19,7 @@
 //
 // A restore claims an empty prefix, copies one backup's objects, and installs its image under a new id.
 // One store id therefore has one history, and no node, token or cursor of the old store fits the new one.
+// The two have the same keys, though, so a restore refuses a prefix where the old store has lived.
 package backup
 
 import (
@@ -112,6 +113,9 @@ func (b *backer) attempt(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if m.homes, err = b.homesSince(ctx, last); err != nil {
+		return nil, err
+	}
 	oldest, err := b.chooseKept(ctx, m, last)
 	if err != nil {
 		return nil, err
@@ -126,6 +130,16 @@ func (b *backer) attempt(ctx context.Context) (*Result, error) {
 		Store: fmt.Sprintf("%016x", b.catalog.ID), Backup: m.own(), Kept: m.kept,
 		Size: Amount{len(m.objects), m.bytes()}, Copied: b.meter.copied(), Notes: b.notes,
 	}, nil
+}
+
+// homesSince adds the store's homes to those of the last backup, which may have reached it by another name.
+func (b *backer) homesSince(ctx context.Context, last *manifest) (homes, error) {
+	h, notes, err := readHomes(ctx, b.store)
+	b.notes = append(b.notes, notes...)
+	if last != nil {
+		h = h.with(last.homes)
+	}
+	return h, err
 }
 
 // checkHistory fails unless the store has come from what the last backup holds, so that a bucket

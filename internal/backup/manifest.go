@@ -40,6 +40,8 @@ type manifest struct {
 	image   *catalog.Image
 	policy  []byte
 	objects []bucket.Entry // their keys in the destination, and their sizes
+	// homes includes those of all earlier backups.
+	homes homes
 }
 
 func manifestKey(number uint64) string { return fmt.Sprintf("%s%016x", manifestsFolder, number) }
@@ -93,6 +95,7 @@ func (m *manifest) encode() []byte {
 			w.Int(e.Size)
 		})
 		m.image.Encode(w)
+		m.homes.encode(w)
 	})
 }
 
@@ -104,6 +107,9 @@ func decodeManifest(object []byte) (*manifest, error) {
 		m.policy = r.Bytes()
 		m.objects = wire.ReadList(r, func(r *wire.Reader) bucket.Entry { return bucket.Entry{Key: r.Text(), Size: r.Int()} })
 		m.image, imageErr = catalog.DecodeImage(r)
+		if len(r.B) > 0 { // a manifest may end without them
+			m.homes = r.Texts()
+		}
 	})
 	if err = cmp.Or(imageErr, err); err == nil && len(m.kept) == 0 {
 		err = errors.New("it does not say which backup it is")

@@ -23,7 +23,10 @@ type RestoreOptions struct {
 	// KeepCredentials lets the clients of the old store use the new one at once. It is off because a credential may have been
 	// revoked since the newest backup. Turn it on if you know that none was. See journal/backup.md.
 	KeepCredentials bool
-	Random          func() uint64
+	// OldNodesEnded allows a target where the old store has lived, so that its URL need not change. It is off because a frozen
+	// node can delete restored rows there. Turn it on once none can wake. See journal/bugs/restores-1-a-frozen-nodes-record.md.
+	OldNodesEnded bool
+	Random        func() uint64
 	// Progress, which may be nil, is told of each step, by one goroutine at a time.
 	Progress func(Progress)
 }
@@ -42,7 +45,8 @@ func Restore(ctx context.Context, backups, target *bucket.Client, opt RestoreOpt
 	if newest.own().Number != highest {
 		r.note("Backup %d was passed over, since %v.", highest, errUnreadable)
 	}
-	earlier, err := r.earlierClaim(ctx)
+	r.homes = newest.homes
+	earlier, err := r.checkTarget(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -92,6 +96,7 @@ type restorer struct {
 	to     *bucket.Client
 	meter  *meter
 	claim  *catalog.Claim
+	homes  homes
 	result Restored
 	listed []bucket.Entry // what a salvage found in a source that is a store
 }
@@ -101,6 +106,15 @@ func (r *restorer) note(format string, args ...any) {
 }
 
 func errTarget(err error) error { return fmt.Errorf("a restore needs an empty prefix, but %w", err) }
+
+// checkTarget is earlierClaim for a target that must be no home. It gives both reasons, so that nobody empties a home in vain.
+func (r *restorer) checkTarget(ctx context.Context) (*catalog.Claim, error) {
+	earlier, err := r.earlierClaim(ctx)
+	if r.OldNodesEnded {
+		return earlier, err
+	}
+	return earlier, errors.Join(err, r.homes.refuse(r.to.Place()))
+}
 
 // earlierClaim returns the claim of an unfinished restore, or nil if the target is empty. It fails if the target holds anything else.
 func (r *restorer) earlierClaim(ctx context.Context) (*catalog.Claim, error) {
@@ -193,6 +207,9 @@ func (r *restorer) finish(ctx context.Context, image *catalog.Image, exportedPol
 	policy, err := access.Import(ctx, r.to, exportedPolicy, r.KeepCredentials)
 	if err != nil {
 		return nil, fmt.Errorf("store the credentials and limits: %w", err)
+	}
+	if err := r.homes.leaveIn(ctx, r.to); err != nil {
+		return nil, err
 	}
 	renamed := *image
 	renamed.Store.ID = termsOf(r.claim).ID

@@ -23,7 +23,6 @@ import (
 	"pail/internal/store/catalog"
 	"pail/internal/store/segment"
 	"pail/internal/store/stamp"
-	"pail/lab/known"
 )
 
 func TestNoNodeOpensARestoreThatWasKilledAndItCanBeRunAgain(t *testing.T) {
@@ -370,33 +369,4 @@ func (r *rig) restoreUnderFrozenWriter() *compacttest.Node {
 	restored := r.restore(backup.RestoreOptions{})
 	restored.Plant(late.Key(), r.Object(late.Key()))
 	return restored
-}
-
-func TestBugARecordOfALaneThatTheBackupLacksDoesNotDamageARestoredStore(t *testing.T) {
-	if known.Bug(t, "restores-1", `is missing, though slot \d+ is taken`) {
-		return
-	}
-	withRig(t, func(t *testing.T, r *rig) {
-		rows := r.fill()
-		r.backUp(backup.Options{})
-		r.Ingest = nil
-		assert.Equal(t, rows, r.open(r.connect(r.restoreUnderFrozenWriter().Bucket)).Rows())
-	})
-}
-
-// An old node was frozen just before it swept what had become garbage since the backup.
-func TestBugASweepOfAFrozenOldNodeTakesNothingFromARestoredStore(t *testing.T) {
-	if known.Bug(t, "restores-1", `Should be empty, but was .*segments/`) {
-		return
-	}
-	withRig(t, func(t *testing.T, r *rig) {
-		rows := r.fill()
-		r.backUp(backup.Options{})
-		segments := r.Keys(segment.Folder)
-		r.churn()
-		swept := slices.DeleteFunc(segments, func(key string) bool { return len(r.Keys(key)) > 0 })
-		restored := r.restore(backup.RestoreOptions{})
-		erase(t, restored, swept...)
-		assert.Equal(t, rows, r.open(r.connect(restored.Bucket)).Rows())
-	})
 }

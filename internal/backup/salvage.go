@@ -82,6 +82,7 @@ func (r *restorer) viewOf(ctx context.Context, source *bucket.Client) (*view, er
 		return nil, err
 	}
 	if newest != nil {
+		r.homes = newest.homes
 		return r.viewOfBackup(ctx, archive{source}, newest)
 	}
 	if _, err := catalog.StoredFormat(ctx, source); errors.Is(err, catalog.ErrClaimed) {
@@ -96,6 +97,9 @@ func (r *restorer) viewOf(ctx context.Context, source *bucket.Client) (*view, er
 	}
 	if !r.At.IsZero() {
 		return nil, errors.New("the source holds a store and no backups, so --at has nothing to choose from")
+	}
+	if r.homes, r.result.Notes, err = readHomes(ctx, source); err != nil {
+		return nil, err
 	}
 	entries, err := list(ctx, source, "")
 	if err != nil {
@@ -159,7 +163,7 @@ func (r *restorer) viewOfBackup(ctx context.Context, from archive, newest *manif
 
 // takeOver claims the target under a new id. No two salvages come to the same catalog, so it deletes what an earlier run has left, except for blocks.
 func (r *restorer) takeOver(ctx context.Context) error {
-	earlier, err := r.earlierClaim(ctx)
+	earlier, err := r.checkTarget(ctx)
 	if err != nil {
 		return err
 	}
@@ -174,7 +178,7 @@ func (r *restorer) takeOver(ctx context.Context) error {
 		return nil
 	}
 	folders := []string{segment.Folder, commit.CommitsFolder, stamp.Folder, rules.Folder, catalog.PagesFolder}
-	objects := slices.Concat(catalog.MarkKeys, access.Keys, []string{catalog.StoreKey, catalog.SpareStoreKey, catalog.CheckpointKey, catalog.RollKey})
+	objects := slices.Concat(catalog.MarkKeys, access.Keys, []string{catalog.StoreKey, catalog.SpareStoreKey, catalog.CheckpointKey, catalog.RollKey, homesKey})
 	return r.deleteFromTarget(ctx, "", func(key string) bool { return hasAnyPrefix(key, folders) || slices.Contains(objects, key) })
 }
 

@@ -125,6 +125,8 @@ func (v *view) Delete(_ context.Context, keys []string) error {
 	return nil
 }
 
+func (*view) Place() bucket.Place { return nil }
+
 func (v *view) StartUpload(ctx context.Context, key string) (bucket.Upload, error) {
 	upload, err := v.newBlocks.StartUpload(ctx, key)
 	return viewUpload{upload, v, key}, err

@@ -12,7 +12,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
 - [K69](k69-a-trickle-overrates-a-shaped-link.md): after a trickle of small puts, a link that allows bursts is overrated
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
-- [restores-1](restores-1-a-frozen-nodes-record.md): a frozen old node can damage a store that was restored onto its prefix
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [tally-2](tally-2-a-restarted-node-never-finds-its-side.md): a node that restarts on the smaller side of a partition is never found by that side
@@ -115,6 +114,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [pages-2](pages-2-an-upgrade-pages-for-an-earlier-edit.md): an upgrade pages again for an edit that was made under 872a33df
 - [reference-7](reference-7-rare-worlds-that-disagree.md): rare worlds of several edits disagree with the plain reference
 - [RES-3](res-3-a-node-that-stays-open.md): a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
+- [restores-2](restores-2-an-old-prefix-that-no-backup-knows.md): a restore takes an old prefix that its source does not know
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
 - [rules-10, operator-8, operator-9](rules-10-a-deletion-paged-for-the-past.md): a deletion fires alerts for a time that has passed
 - [rules-5](rules-5-an-outage-paged-for-rows-on-their-way.md): after an outage, rules paged and resolved for the rows that it had held up
@@ -602,6 +602,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [RES-7](res-7-more-alerts-than-the-limit.md): a group held more than its 4 MiB of alerts, and then an alert could not end
 - [RES-8](res-8-dropped-after-a-long-fault.md): after a long fault an alert was dropped, and nothing counted it
 - [RES-9](res-9-late-alert-missed-a-new-node.md): PailRulesLate did not fire when a new node left evaluations out
+- [restores-1](restores-1-a-frozen-nodes-record.md): a frozen old node can damage a store that was restored onto its prefix
 - [review-1](review-1-a-count-of-one-pod.md): a count of one pod makes later counts count a retried write twice
 - [RUL-1, PRO-2](rul-1-alerts-on-another-groups-series.md): after an outage, an alert on a series that another group records was never raised
 - [RUL-10](rul-10-a-redirect-counted-as-delivery.md): a redirect in front of Alertmanager counted as delivery

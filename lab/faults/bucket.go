@@ -86,6 +86,8 @@ func (f *faulty) Delete(ctx context.Context, keys []string) error {
 	return f.model.do(ctx, r, func(ctx context.Context) error { return f.inner.Delete(ctx, keys) })
 }
 
+func (f *faulty) Place() bucket.Place { return f.inner.Place() }
+
 func (f *faulty) StartUpload(ctx context.Context, key string) (bucket.Upload, error) {
 	return through(ctx, f.model, Request{Op: Put, Key: key}, func(ctx context.Context) (bucket.Upload, int64, error) {
 		inner, err := f.inner.StartUpload(ctx, key)

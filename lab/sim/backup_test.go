@@ -33,6 +33,8 @@ type command struct {
 	requests atomic.Int64
 	over     chan struct{}
 	clients  []*bucket.Client
+	// oldNodesEnded is the flag of pail restore.
+	oldNodesEnded bool
 }
 
 func (s *stage) newCommand(seed uint64) *command {
@@ -95,7 +97,7 @@ func (c *command) backUp(from, to bucket.Bucket, opt backup.Options) (*backup.Re
 
 func (c *command) restore(from, to bucket.Bucket, at time.Time) (*backup.Restored, error) {
 	defer c.end()
-	return backup.Restore(c.ctx, c.connect(from), c.connect(to), backup.RestoreOptions{At: at, KeepCredentials: true, Random: c.random})
+	return backup.Restore(c.ctx, c.connect(from), c.connect(to), backup.RestoreOptions{At: at, KeepCredentials: true, OldNodesEnded: c.oldNodesEnded, Random: c.random})
 }
 
 func (c *command) salvage(from, to bucket.Bucket) (*backup.Restored, error) {

@@ -128,6 +128,8 @@ func (l link) Delete(ctx context.Context, keys []string) error {
 }
 
 // StartUpload is never needed, since no block here is large enough for parts.
+func (l link) Place() bucket.Place { return l.bucket.Place() }
+
 func (l link) StartUpload(context.Context, string) (bucket.Upload, error) {
 	return nil, bucket.ErrDenied
 }

@@ -207,13 +207,19 @@ func (o *operator) restoreAt(backups bucket.Bucket, point backup.Point) {
 	inPlace := o.chance.IntN(2) == 0
 	if inPlace {
 		o.erase(o.Keys("")...)
+		o.refusesOldHome(backups, point)
 	} else {
 		o.Store = bucket.NewMemory()
 	}
 	o.t.Log("restore", point, "in the old bucket:", inPlace)
-	if _, err := o.unlucky(true).restore(backups, o.Store, point.Time); err != nil {
+	restore := func(c *command) error {
+		c.oldNodesEnded = inPlace // which is untrue of the sleeper
+		_, err := c.restore(backups, o.Store, point.Time)
+		return err
+	}
+	if err := restore(o.unlucky(true)); err != nil {
 		time.Sleep(10 * time.Second)
-		if _, err = o.newCommand(o.chance.Uint64()).restore(backups, o.Store, point.Time); err != nil {
+		if err = restore(o.newCommand(o.chance.Uint64())); err != nil {
 			require.ErrorContains(o.t, err, "it holds a store") // its last put had landed
 		}
 	}
@@ -229,6 +235,15 @@ func (o *operator) restoreAt(backups bucket.Bucket, point backup.Point) {
 			require.Equal(o.t, "register the lane again", step.Action)
 		}
 	}
+}
+
+// refusesOldHome requires that neither a restore nor a salvage takes the emptied bucket unasked, or writes to it.
+func (o *operator) refusesOldHome(backups bucket.Bucket, point backup.Point) {
+	_, err := o.newCommand(1).restore(backups, o.Store, point.Time)
+	require.ErrorIs(o.t, err, backup.ErrOldHome)
+	_, err = o.newCommand(1).salvage(backups, o.Store)
+	require.ErrorIs(o.t, err, backup.ErrOldHome)
+	require.Empty(o.t, o.Keys(""))
 }
 
 // harm is what is not Pail's to prevent, and may have cost rows.

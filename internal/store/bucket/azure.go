@@ -44,7 +44,7 @@ func openAzure(ctx context.Context, u *url.URL) (*cloudBucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &cloudBucket{address: endpoint.JoinPath(u.Host, prefixOf(u)), prefix: prefixOf(u)}
+	b := &cloudBucket{address: endpoint.JoinPath(u.Host, prefixOf(u)), prefix: prefixOf(u), place: serverPlace(endpoint, u.Host, prefixOf(u))}
 	client, err := newAzureClient(ctx, account, endpoint.JoinPath(u.Host), &b.renewals)
 	if err != nil {
 		return nil, fmt.Errorf("find Azure credentials (set AZURE_STORAGE_KEY, or give this machine an identity): %w", err)

@@ -44,6 +44,8 @@ type Bucket interface {
 	Delete(ctx context.Context, keys []string) error
 	// StartUpload begins an object that is too large to hold in memory.
 	StartUpload(ctx context.Context, key string) (Upload, error)
+	// Place says where the objects are. It sends no request.
+	Place() Place
 }
 
 // GetOptions narrows a Get. The zero value reads the whole object.

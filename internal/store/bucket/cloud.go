@@ -41,6 +41,7 @@ type cloudBucket struct {
 	service  service
 	address  *url.URL // of the prefix, at its endpoint
 	prefix   string   // empty, or ends in a slash
+	place    Place
 	renewals renewals
 }
 

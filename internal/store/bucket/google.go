@@ -54,8 +54,10 @@ func openGoogle(ctx context.Context, u *url.URL) (*cloudBucket, error) {
 		}
 	}
 	const root = "storage/v1/" // which an endpoint may or may not name
-	base := strings.TrimSuffix(strings.TrimSuffix(endpoint.String(), "/")+"/", root) + root
-	api, err := storage.NewService(ctx, option.WithHTTPClient(outgoing.Client(transport, 0)), option.WithEndpoint(base))
+	server := *endpoint
+	server.Path = strings.TrimSuffix(strings.TrimSuffix(server.Path, "/")+"/", root)
+	b.place = serverPlace(&server, u.Host, b.prefix)
+	api, err := storage.NewService(ctx, option.WithHTTPClient(outgoing.Client(transport, 0)), option.WithEndpoint(server.String()+root))
 	if err != nil {
 		return nil, err
 	}

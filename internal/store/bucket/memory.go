@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/btree"
@@ -17,7 +18,11 @@ type Memory struct {
 	mu      sync.RWMutex
 	objects *btree.BTreeG[*keyed]
 	deleted map[string]bool // nil unless it marks deletions
+	number  uint64
 }
+
+// memories counts those that have been made.
+var memories atomic.Uint64
 
 type keyed struct {
 	key string
@@ -26,8 +31,11 @@ type keyed struct {
 
 // NewMemory returns an empty Memory.
 func NewMemory() *Memory {
-	return &Memory{objects: btree.NewG(32, func(a, b *keyed) bool { return a.key < b.key })}
+	return &Memory{objects: btree.NewG(32, func(a, b *keyed) bool { return a.key < b.key }), number: memories.Add(1)}
 }
+
+// Place is like that of no other Memory in this process.
+func (m *Memory) Place() Place { return Place{fmt.Sprintf("memory:%016x", m.number)} }
 
 // MarkDeletions has the Memory answer ErrDeleted from now on, as a bucket with versions does.
 func (m *Memory) MarkDeletions() {
