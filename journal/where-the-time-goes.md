@@ -250,3 +250,19 @@ No run at this scale has had an hour of data, and one machine holds a tenth of i
 
 Then the same machines run 1,000 nodes at scale 0.3 for four minutes, and lose a third. On one machine so many nodes collapse for want of cores, which says nothing about Pail's coordination.
 The stand-in's machines get four cores in place of three, since it must keep some 500 GB.
+
+### A thousand nodes
+
+This went first, on 060914c1: 954 ingesters, 53 on each machine of six cores, and 48 query nodes. It took 50 core-hours. On the one machine that was timed, all nodes were ready within 7 s. Idle, with the benchmark reading each node's `/metrics` every 2 s, they took 6 cores.
+All 161,716 answers were right and the audits ended. **But the target of 20 s for a lost third is missed, and 224 writes were given up.**
+
+| Seconds | What happened | Write then read, p99 of each 10 s, ms |
+|---|---|---|
+| 0 to 90 | A cold start, and calm, on 34 cores | 298 to 779 |
+| 90 to 150 | A third was lost for 40 s | 3,657, rising to 23,269. Under 1,000 after 55 s |
+| 150 to 200 | Nothing | 360 to 422 |
+| 200 to 220 | Nothing, but one zone's hosts stole up to 29% | 2,156 and 4,578 |
+
+The reads recovered within 10 s. The writes of two zones did not. When their flushers died, the senders went on to the spares, and their machines ran out of CPU. Hand-overs then seemed lost, and so many flushed alone that the open lanes rose from 49 to 511.
+Their connections tripled, and the ingesters' CPU doubled. The last 20 s show the same on a smaller scale, with no fault. This is read from counters, since no profile was taken then.
+It is the known weakness of [many nodes on few cores](bugs/fle-1-208-nodes-after-a-fault.md). Nothing was changed for it: another rule for when to flush alone would be a guess, and no second run was left to try it in.
