@@ -12,6 +12,11 @@ import (
 
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
+	"pail/internal/traces/block"
+	"pail/internal/traces/proto"
+	"pail/internal/traces/protocol"
+	"pail/internal/traces/query"
+	"pail/internal/traces/span"
 )
 
 // alikeSpan is one of few operations, kinds and hosts, which all tenants have. Some names and hosts are long, so that parts of the directories fill.
@@ -21,8 +26,8 @@ type alikeSpan struct {
 }
 
 func (s alikeSpan) encode(n int) []byte {
-	kind := appendNumber(nil, spanKind, protowire.VarintType, uint64(s.kind))
-	return resourceOf("host", s.host, nest(listField, numbered(n, n, nest(spanName, []byte(s.name)), kind)))
+	kind := proto.AppendNumber(nil, proto.SpanKind, protowire.VarintType, uint64(s.kind))
+	return resourceOf("host", s.host, nest(proto.ListField, numbered(n, n, nest(proto.SpanName, []byte(s.name)), kind)))
 }
 
 // A block's writer remembers the last origin, and the names and kinds that it has indexed. It must forget each with its row group or its part.
@@ -30,8 +35,8 @@ func TestEveryRowGroupAndPartIndexesWhatAnEarlierOneHadToo(t *testing.T) {
 	var copied, parts int
 	for seed := range uint64(6) {
 		d := dice{rand.New(rand.NewPCG(seed, 2))}
-		ctx := context.WithValue(t.Context(), groupRowsKey{}, oneOf(d, 3, 10, 40))
-		sig := traces{hasher: signaltest.Hasher, flushBytes: 8 * minGroupBytes}
+		ctx := context.WithValue(t.Context(), block.GroupRowsKey{}, oneOf(d, 3, 10, 40))
+		sig := sized(0, 8*block.MinGroupBytes)
 		store, sent, n := signaltest.New(sig, nil), map[string][]alikeSpan{}, 0
 		text := func(few int) string {
 			if d.IntN(6) == 0 {
@@ -59,7 +64,7 @@ func TestEveryRowGroupAndPartIndexesWhatAnEarlierOneHadToo(t *testing.T) {
 			requireIndexed(t, store, sent)
 		}
 		for _, stored := range store.Blocks() {
-			b, err := openBlock(ctx, stored)
+			b, err := block.Open(ctx, stored)
 			require.NoError(t, err)
 			copied, parts = copied+b.Copied, max(parts, len(b.Operations))
 		}
@@ -74,17 +79,17 @@ func requireIndexed(t *testing.T, store *signaltest.Store, sent map[string][]ali
 		require.NoError(t, err)
 	}
 	for tenant, spans := range sent {
-		want, counts := map[Operation]bool{}, map[[2]string]int{}
+		want, counts := map[query.Operation]bool{}, map[[2]string]int{}
 		for _, s := range spans {
-			want[Operation{s.name, string(kindName(s.kind))}] = true
+			want[query.Operation{Name: s.name, Kind: string(span.KindName(s.kind))}] = true
 			counts[[2]string{"host", s.host}]++
-			counts[[2]string{"span.kind", string(kindName(s.kind))}]++
+			counts[[2]string{"span.kind", string(span.KindName(s.kind))}]++
 		}
-		operations, err := Operations(t.Context(), store.Scanner(tenant), "unknown_service", AllTime)
+		operations, err := query.Operations(t.Context(), store.Scanner(tenant), "unknown_service", span.AllTime)
 		require.NoError(t, err)
-		require.True(t, len(operations) == len(want) && !slices.ContainsFunc(operations, func(o Operation) bool { return !want[o] }), "the operations of %s", tenant)
+		require.True(t, len(operations) == len(want) && !slices.ContainsFunc(operations, func(o query.Operation) bool { return !want[o] }), "the operations of %s", tenant)
 		for _, tag := range [][2]string{{"host", "0"}, {"host", "1"}, {"span.kind", "server"}} {
-			found, err := Search(t.Context(), store.Scanner(tenant), Filter{Window: AllTime, Tags: map[string]string{tag[0]: tag[1]}}, MaxTraces)
+			found, err := query.Search(t.Context(), store.Scanner(tenant), span.Filter{Window: span.AllTime, Tags: map[string]string{tag[0]: tag[1]}}, protocol.MaxTraces)
 			require.NoError(t, err)
 			require.Equal(t, counts[tag], len(found), "%s of %s", tag, tenant)
 		}

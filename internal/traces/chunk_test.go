@@ -15,17 +15,21 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
+	"pail/internal/traces/chunk"
+	"pail/internal/traces/proto"
+	"pail/internal/traces/query"
+	"pail/internal/traces/span"
 )
 
 // spansIn returns each span of some chunks as OTLP, sorted.
 func spansIn(t require.TestingT, chunks ...signal.Chunk) (spans []string) {
 	seed := signaltest.Hasher.Seed(source.Tenant)
-	var c chunk
+	var c chunk.Reader
 	for _, from := range chunks {
-		require.NoError(t, c.eachSpan(from.Data, func(s *Span) {
-			require.True(t, from.Keys.Contains(s.Trace.key(seed)))
-			require.Equal(t, serviceOf(s.resource), s.Service)
-			spans = append(spans, string((&Trace{Spans: []Span{*s}}).OTLP()))
+		require.NoError(t, c.EachSpan(from.Data, func(s *span.Span) {
+			require.True(t, from.Keys.Contains(s.Trace.Key(seed)))
+			require.Equal(t, serviceOf(s.RawResource), s.Service)
+			spans = append(spans, string((&span.Trace{Spans: []span.Span{*s}}).OTLP()))
 		}))
 	}
 	slices.Sort(spans)
@@ -34,15 +38,15 @@ func spansIn(t require.TestingT, chunks ...signal.Chunk) (spans []string) {
 
 // Segments outlive the process that wrote them, and the keys' numbers are part of their format.
 func TestChunkOfVersion3StillReads(t *testing.T) {
-	attributes := slices.Concat(textPair(spanAttributes, "http.method", "GET"), textPair(spanAttributes, "own", strings.Repeat("x", 300)),
-		textPair(spanAttributes, "service.instance.id", "01234567-89ab-cdef-0123-456789abcdef"))
-	w, err := DecodeOTLP(source, requestOf(spanOf(1, 1, attributes), spanOf(1, 2, nest(spanParent, []byte{7: 1}))))
+	attributes := slices.Concat(textPair(proto.SpanAttributes, "http.method", "GET"), textPair(proto.SpanAttributes, "own", strings.Repeat("x", 300)),
+		textPair(proto.SpanAttributes, "service.instance.id", "01234567-89ab-cdef-0123-456789abcdef"))
+	w, err := DecodeOTLP(source, requestOf(spanOf(1, 1, attributes), spanOf(1, 2, nest(proto.SpanParent, []byte{7: 1}))))
 	require.NoError(t, err)
 	data, err := hex.DecodeString("03de0200000000000000000000000000000001000f756e6b6e6f776e5f7365727669636580c0e285e3682ec0940100000000000000bf843d8080b0e296b1c782e701c3940200000000000000bf843d8080b0e296b1c782e701003828b52ffd605e00750100240200cb02010347455400036f776efbac027892fc0123456789abcdef0000000000000003002b048282538be6ae")
 	require.NoError(t, err)
 	require.Equal(t, spansIn(t, w.Chunks...), spansIn(t, signal.Chunk{Keys: keys.All, Data: data}))
-	require.Equal(t, uint64(0x4a8d0bfb6addd194), xxh3.Hash(bytes.Join(conventions.Names, []byte(" "))))
-	require.Less(t, len(conventions.Names), 256)
+	require.Equal(t, uint64(0x4a8d0bfb6addd194), xxh3.Hash(bytes.Join(span.Conventions.Names, []byte(" "))))
+	require.Less(t, len(span.Conventions.Names), 256)
 }
 
 func TestPackedChunksHoldTheSpansThatWereSent(t *testing.T) {
@@ -71,8 +75,8 @@ func TestPackedChunksHoldTheSpansThatWereSent(t *testing.T) {
 		}
 		packed := traces{}.Pack(loose)
 		require.Len(t, packed, 1)
-		var got Trace
-		require.NoError(t, new(chunk).eachSpan(packed[0].Data, func(s *Span) { got.Spans = append(got.Spans, *s) }))
+		var got span.Trace
+		require.NoError(t, new(chunk.Reader).EachSpan(packed[0].Data, func(s *span.Span) { got.Spans = append(got.Spans, *s) }))
 		slices.Sort(want)
 		require.Equal(t, want, spansOf(t, got))
 	})
@@ -95,46 +99,46 @@ func TestTheFleetsSpansAreSmallOncePacked(t *testing.T) {
 
 func TestPackBoundsItsChunksAndPassesOnThoseItCannotJoin(t *testing.T) {
 	chunkOf := func(n int, name string) signal.Chunk {
-		w, err := DecodeOTLP(source, requestOf(spanOf(n, 1, nest(spanName, []byte(name)))))
+		w, err := DecodeOTLP(source, requestOf(spanOf(n, 1, nest(proto.SpanName, []byte(name)))))
 		require.NoError(t, err)
 		return w.Chunks[0]
 	}
-	large := chunkOf(1, noise(1, looseBytes))
+	large := chunkOf(1, noise(1, chunk.LooseBytes))
 	cut := chunkOf(2, "name")
 	cut.Data = cut.Data[:len(cut.Data)-1]
 	var small []signal.Chunk
 	for n := range 100 {
-		small = append(small, chunkOf(3+n, strings.Repeat("x", looseBytes/2)))
+		small = append(small, chunkOf(3+n, strings.Repeat("x", chunk.LooseBytes/2)))
 	}
 	packed := traces{}.Pack(slices.Concat(small[:1], []signal.Chunk{large, cut}, small[1:]))
 	require.Equal(t, []signal.Chunk{large, cut}, packed[:2])
 	require.Equal(t, spansIn(t, small...), spansIn(t, packed[2:]...))
-	var c chunk
+	var c chunk.Reader
 	for _, p := range packed[2:] {
-		require.NoError(t, c.readHead(p.Data))
-		require.Less(t, c.bodySize(), packedBytes+looseBytes)
-		require.Greater(t, len(c.runs), 1)
+		require.NoError(t, c.ReadHead(p.Data))
+		require.Less(t, c.BodySize(), chunk.PackedBytes+chunk.LooseBytes)
+		require.Greater(t, len(c.Runs), 1)
 	}
 }
 
 func TestASearchIsNotMisledByNamesWithOneMark(t *testing.T) {
 	other := "0"
-	for n := 1; markOf([]byte(other)) != markOf([]byte("wanted")); n++ {
+	for n := 1; chunk.MarkOf([]byte(other)) != chunk.MarkOf([]byte("wanted")); n++ {
 		other = fmt.Sprint(n)
 	}
 	s := signaltest.New(New(signaltest.Hasher), keys.Cuts{1 << 63})
-	commitSpans(t, s, spanOf(1, 1, nest(spanName, []byte("wanted"))))
+	commitSpans(t, s, spanOf(1, 1, nest(proto.SpanName, []byte("wanted"))))
 	for n := 2; n < 20; n++ {
-		commitSpans(t, s, spanOf(n, 1, nest(spanName, []byte(other)), startAt(epoch+uint64(n)*nanosPerMilli)))
+		commitSpans(t, s, spanOf(n, 1, nest(proto.SpanName, []byte(other)), startAt(epoch+uint64(n)*span.NanosPerMilli)))
 	}
-	found, err := Search(t.Context(), s.Scanner("a"), Filter{Window: AllTime, Operation: "wanted"}, 2)
+	found, err := query.Search(t.Context(), s.Scanner("a"), span.Filter{Window: span.AllTime, Operation: "wanted"}, 2)
 	require.NoError(t, err)
 	require.Len(t, found, 1)
 	require.Equal(t, idOf(1), found[0].ID)
 }
 
 func TestASpanIsMeasuredWithItsKeysSpeltOut(t *testing.T) {
-	attribute := textPair(spanAttributes, "messaging.destination.partition.id", "")
+	attribute := textPair(proto.SpanAttributes, "messaging.destination.partition.id", "")
 	w, err := DecodeOTLP(source, requestOf(spanOf(1, 1, bytes.Repeat(attribute, maxSpanBytes/len(attribute)+1))))
 	require.NoError(t, err)
 	require.Contains(t, w.Reason, "4 MiB")
@@ -143,25 +147,25 @@ func TestASpanIsMeasuredWithItsKeysSpeltOut(t *testing.T) {
 // FuzzAttribute holds that the short cuts for attributes that are canonical already change nothing.
 func FuzzAttribute(f *testing.F) {
 	for _, value := range [][]byte{
-		nest(valueString, []byte("v")), nest(valueString, []byte("\xff")), {valueString<<3 | 2, 0x81, 0, 'v'}, {valueInt << 3, 0x81, 0},
-		{valueInt << 3, 7}, {valueInt << 3, 7, valueInt << 3, 8},
-		nest(valueString, []byte("01234567-89ab-cdef-0123-456789abcdef")), slices.Concat(nest(valueString), nest(valueBytes)),
+		nest(proto.ValueString, []byte("v")), nest(proto.ValueString, []byte("\xff")), {proto.ValueString<<3 | 2, 0x81, 0, 'v'}, {proto.ValueInt << 3, 0x81, 0},
+		{proto.ValueInt << 3, 7}, {proto.ValueInt << 3, 7, proto.ValueInt << 3, 8},
+		nest(proto.ValueString, []byte("01234567-89ab-cdef-0123-456789abcdef")), slices.Concat(nest(proto.ValueString), nest(proto.ValueBytes)),
 	} {
 		for _, key := range []string{"url.path", "k\xff"} {
-			f.Add(slices.Concat(nest(pairKey, []byte(key)), nest(pairValue, value)))
-			f.Add(slices.Concat(nest(pairKey, []byte(key)), nest(pairValue, value), nest(pairKey)))
+			f.Add(slices.Concat(nest(proto.PairKey, []byte(key)), nest(proto.PairValue, value)))
+			f.Add(slices.Concat(nest(proto.PairKey, []byte(key)), nest(proto.PairValue, value), nest(proto.PairKey)))
 		}
 	}
 	f.Fuzz(func(t *testing.T, src []byte) {
-		var slow canonicalizer
-		want := slow.rewritePair(nil, spanAttributes, src, 0)
+		var slow span.Canonicalizer
+		want := slow.RewritePair(nil, proto.SpanAttributes, src, 0)
 		var r request
 		r.addAttribute(src)
-		require.Equal(t, slow, r.canonicalizer)
-		require.Equal(t, want, r.appendPair(nil, spanAttributes, src, 0))
-		short := pairReader{rest: r.arena}
-		require.True(t, short.next())
-		require.Empty(t, short.rest)
-		require.Equal(t, want, short.appendOTLP(nil))
+		require.Equal(t, slow, r.Canonicalizer)
+		require.Equal(t, want, r.AppendPair(nil, proto.SpanAttributes, src, 0))
+		short := span.PairReader{Rest: r.arena}
+		require.True(t, short.Next())
+		require.Empty(t, short.Rest)
+		require.Equal(t, want, short.AppendOTLP(nil))
 	})
 }

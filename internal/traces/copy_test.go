@@ -13,19 +13,24 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
+	"pail/internal/traces/block"
+	"pail/internal/traces/proto"
+	"pail/internal/traces/protocol"
+	"pail/internal/traces/query"
+	"pail/internal/traces/span"
 )
 
 // flushSpans is enough for one full row group and a small one.
-const flushSpans = groupRows + 500
+const flushSpans = block.GroupRows + 500
 
 // numberedSpans commits traces of one span, a millisecond apart. Its attributes and
 // hosts depend on the span alone, but how common they are varies from flush to flush.
 func numberedSpans(t *testing.T, s *signaltest.Store, tenant string, first, end int) {
 	body := repeated(first, end, func(n int) []byte {
 		flush := n / flushSpans
-		span := numbered(n, n, startAt(epoch+uint64(n)*nanosPerMilli), nest(spanName, fmt.Append(nil, "op", flush, n%3)),
-			textPair(spanAttributes, fmt.Sprint("key", (flush+n%5/2)%4), fmt.Sprint(n%100)), textPair(spanAttributes, "all", fmt.Sprint(n)))
-		return resourceOf("host", fmt.Sprint(flush+n%7), nest(listField, span))
+		span := numbered(n, n, startAt(epoch+uint64(n)*span.NanosPerMilli), nest(proto.SpanName, fmt.Append(nil, "op", flush, n%3)),
+			textPair(proto.SpanAttributes, fmt.Sprint("key", (flush+n%5/2)%4), fmt.Sprint(n%100)), textPair(proto.SpanAttributes, "all", fmt.Sprint(n)))
+		return resourceOf("host", fmt.Sprint(flush+n%7), nest(proto.ListField, span))
 	})
 	src := source
 	src.Tenant = tenant
@@ -36,15 +41,15 @@ func numberedSpans(t *testing.T, s *signaltest.Store, tenant string, first, end 
 }
 
 // answers asks a store for some traces by id, by a tag and by operation, and for its operations.
-func answers(t *testing.T, s *signaltest.Store, tenant string, w Window) (all []string) {
-	var ids []ID
+func answers(t *testing.T, s *signaltest.Store, tenant string, w span.Window) (all []string) {
+	var ids []span.ID
 	for n := 1; n < 4*flushSpans; n += 97 {
 		ids = append(ids, idOf(n), idOf(flushSpans-n%200))
 	}
-	found, err := Find(t.Context(), s.Scanner(tenant), keys.All, ids[:MaxTraces], w)
+	found, err := query.Find(t.Context(), s.Scanner(tenant), keys.All, ids[:protocol.MaxTraces], w)
 	require.NoError(t, err)
-	for _, f := range []Filter{{Window: w, Tags: map[string]string{"key1": "42"}}, {Window: w, Service: "unknown_service", Operation: "op1 2"}} {
-		more, err := Search(t.Context(), s.Scanner(tenant), f, 50)
+	for _, f := range []span.Filter{{Window: w, Tags: map[string]string{"key1": "42"}}, {Window: w, Service: "unknown_service", Operation: "op1 2"}} {
+		more, err := query.Search(t.Context(), s.Scanner(tenant), f, 50)
 		require.NoError(t, err)
 		found = append(found, more...)
 	}
@@ -60,13 +65,13 @@ func flushAll(t *testing.T, s *signaltest.Store) {
 }
 
 // mergeAll returns the new block, which it has verified.
-func mergeAll(t *testing.T, s *signaltest.Store, horizon func(string) int64) *block {
+func mergeAll(t *testing.T, s *signaltest.Store, horizon func(string) int64) *block.Reader {
 	require.NoError(t, s.Merge(t.Context(), horizon))
 	require.Len(t, s.Blocks(), 1)
 	found, err := New(signaltest.Hasher).Verify(t.Context(), s.Blocks()[0])
 	require.NoError(t, err)
 	require.Equal(t, s.Blocks()[0].Contents(), found)
-	b, err := openBlock(t.Context(), s.Blocks()[0])
+	b, err := block.Open(t.Context(), s.Blocks()[0])
 	require.NoError(t, err)
 	return b
 }
@@ -80,7 +85,7 @@ func TestCopiedRowGroupsAnswerAsTheirFlushesDid(t *testing.T) {
 		if flush == 0 {
 			continue
 		}
-		want := [][]string{answers(t, s, "b", AllTime), answers(t, s, "c", AllTime)}
+		want := [][]string{answers(t, s, "b", span.AllTime), answers(t, s, "c", span.AllTime)}
 		var hashes []int64
 		for _, b := range s.Blocks() {
 			hashes = append(hashes, hashesIn(t, b)...)
@@ -91,9 +96,9 @@ func TestCopiedRowGroupsAnswerAsTheirFlushesDid(t *testing.T) {
 		require.Len(t, hashesIn(t, b.Block), int(b.Block.Contents().Rows))
 		require.True(t, slices.Equal(slices.Compact(hashes), slices.Compact(hashesIn(t, b.Block))))
 		require.Len(t, b.Groups, b.Copied+2, "the small row groups of each tenant are joined")
-		require.True(t, slices.Equal(want[0], answers(t, s, "b", AllTime)) && slices.Equal(want[1], answers(t, s, "c", AllTime)))
+		require.True(t, slices.Equal(want[0], answers(t, s, "b", span.AllTime)) && slices.Equal(want[1], answers(t, s, "c", span.AllTime)))
 		for tenant, count := range map[string]int{"a": 0, "b": 3 * (flush + 1), "c": 3} {
-			operations, err := Operations(t.Context(), s.Scanner(tenant), "unknown_service", AllTime)
+			operations, err := query.Operations(t.Context(), s.Scanner(tenant), "unknown_service", span.AllTime)
 			require.NoError(t, err)
 			require.Len(t, operations, count, tenant)
 		}
@@ -101,12 +106,12 @@ func TestCopiedRowGroupsAnswerAsTheirFlushesDid(t *testing.T) {
 	requireParquet(t, s.Blocks()[0])
 
 	const expired = flushSpans + flushSpans/2
-	horizon := epoch + expired*nanosPerMilli
-	want := answers(t, s, "b", Window{horizon, math.MaxUint64})
-	b := mergeAll(t, s, func(string) int64 { return int64(horizon / nanosPerMilli) })
-	require.EqualValues(t, horizon/nanosPerMilli, b.Block.Contents().MinTime)
+	horizon := epoch + expired*span.NanosPerMilli
+	want := answers(t, s, "b", span.Window{Start: horizon, End: math.MaxUint64})
+	b := mergeAll(t, s, func(string) int64 { return int64(horizon / span.NanosPerMilli) })
+	require.EqualValues(t, horizon/span.NanosPerMilli, b.Block.Contents().MinTime)
 	require.InDelta(t, 3*flushSpans-expired+100, b.Block.Contents().Rows, 100)
-	require.True(t, slices.Equal(want, answers(t, s, "b", AllTime)))
+	require.True(t, slices.Equal(want, answers(t, s, "b", span.AllTime)))
 }
 
 // requireParquet reads every value of a block with another reader, and checks that each is in its own column.
@@ -142,7 +147,7 @@ func TestALargeTraceThatWasSentAgainAmongManySmallOnesIsNotKeptTwice(t *testing.
 		s := newStore()
 		for flush := range 2 {
 			numberedSpans(t, s, "c", 1+flush*small, 1+(flush+1)*small)
-			w, err := DecodeOTLP(source, requestOf(repeated(1, 41, func(n int) []byte { return numbered(1, n, nest(spanName, []byte(noise(n, 100_000)))) })))
+			w, err := DecodeOTLP(source, requestOf(repeated(1, 41, func(n int) []byte { return numbered(1, n, nest(proto.SpanName, []byte(noise(n, 100_000)))) })))
 			require.NoError(t, err)
 			_, err = s.Commit(w)
 			require.NoError(t, err)

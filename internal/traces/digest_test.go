@@ -11,7 +11,9 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
-	"pail/internal/traces/cards"
+	"pail/internal/traces/block"
+	"pail/internal/traces/query"
+	"pail/internal/traces/span"
 )
 
 // history is settled blocks, newest first, none of whose indexes a lookup caches.
@@ -31,7 +33,7 @@ const (
 func traceOf(block, i int) int { return 1 + block*tracesInBlock + i }
 
 func newHistory(t *testing.T, blocks int) *history {
-	h := &history{T: t, sig: traces{hasher: signaltest.Hasher, flushBytes: 1 << 30}}
+	h := &history{T: t, sig: sized(0, 1<<30)}
 	for range blocks {
 		h.grow()
 	}
@@ -52,16 +54,16 @@ func (h *history) grow() {
 }
 
 // nth returns the block that was made after n others.
-func (h *history) nth(n int) (*signaltest.Block, *noted) {
+func (h *history) nth(n int) (*signaltest.Block, *block.Noted) {
 	b := h.blocks[len(h.blocks)-1-n]
-	note, err := readNote(b)
+	note, err := block.ReadNote(b)
 	require.NoError(h, err)
 	return b.(*signaltest.Block), note
 }
 
 // spans returns how many spans of some traces are found.
 func (h *history) spans(ctx context.Context, numbers ...int) (n int, err error) {
-	var ids []ID
+	var ids []span.ID
 	for _, number := range numbers {
 		ids = append(ids, idOf(number))
 	}
@@ -69,10 +71,10 @@ func (h *history) spans(ctx context.Context, numbers ...int) (n int, err error) 
 		Tenant: source.Tenant, Keys: keys.All, Charge: func(int64) error { return nil }, Borrow: func(int64) error { return nil },
 		Blocks: func(_, _ int64) []signal.Block { return h.blocks },
 	}
-	found, err := Find(ctx, scanning{newStore().Scanner(source.Tenant), func(request []byte) ([][]byte, error) {
+	found, err := query.Find(ctx, scanning{newStore().Scanner(source.Tenant), func(request []byte) ([][]byte, error) {
 		reply, err := h.sig.NewTail(keys.All, nil).Scan(ctx, v, request)
 		return [][]byte{reply}, err
-	}}, keys.All, ids, AllTime)
+	}}, keys.All, ids, span.AllTime)
 	for _, trace := range found {
 		n += len(trace.Spans)
 	}
@@ -91,10 +93,10 @@ func (h *history) requireEverything() {
 
 func TestDigestsSpareALookupMostBlocks(t *testing.T) {
 	const digests, undigested = 4, 3
-	h := newHistory(t, digests*digestBlocks+undigested)
+	h := newHistory(t, digests*block.DigestBlocks+undigested)
 	for i := range h.made {
 		b, n := h.nth(i)
-		require.Equal(t, i > 0 && i%digestBlocks == 0, n.covers > 0, "block %d", i)
+		require.Equal(t, i > 0 && i%block.DigestBlocks == 0, n.Covers > 0, "block %d", i)
 		found, err := h.sig.Verify(t.Context(), b)
 		require.NoError(t, err)
 		require.Equal(t, b.Holds, found)
@@ -111,16 +113,16 @@ func TestDigestsSpareALookupMostBlocks(t *testing.T) {
 }
 
 func TestNoSpanIsLostAsDigestsAndTheirBlocksComeAndGo(t *testing.T) {
-	h := newHistory(t, 2*digestBlocks+1)
-	carrier, _ := h.nth(digestBlocks)
-	covered, _ := h.nth(digestBlocks + 5)
+	h := newHistory(t, 2*block.DigestBlocks+1)
+	carrier, _ := h.nth(block.DigestBlocks)
+	covered, _ := h.nth(block.DigestBlocks + 5)
 	for _, gone := range []signal.Block{covered, carrier} {
 		h.blocks = slices.DeleteFunc(h.blocks, func(b signal.Block) bool { return b == gone })
 		h.requireEverything()
 	}
 	h.grow()
 	_, n := h.nth(len(h.blocks) - 1)
-	require.Equal(t, digestBlocks, n.covers, "the lost digest is made again")
+	require.Equal(t, block.DigestBlocks, n.Covers, "the lost digest is made again")
 	h.requireEverything()
 
 	// Two covered blocks become one that no digest knows.
@@ -133,18 +135,18 @@ func TestNoSpanIsLostAsDigestsAndTheirBlocksComeAndGo(t *testing.T) {
 }
 
 func TestDamagedCardsFailALookupButNotAMerge(t *testing.T) {
-	h := newHistory(t, digestBlocks)
+	h := newHistory(t, block.DigestBlocks)
 	b, n := h.nth(3)
-	b.Data[n.own.offset+8] ^= 1
+	b.Data[n.Own.Offset+8] ^= 1
 	h.grow()
 	_, err := h.spans(t.Context(), traceOf(0, 0))
 	require.Equal(t, refusal.Damaged, refusal.Of(err), "no digest vouches for the damaged block")
-	b.Data[n.own.offset+8] ^= 1
+	b.Data[n.Own.Offset+8] ^= 1
 	h.requireEverything()
 
-	carrier, n := h.nth(digestBlocks)
-	require.Equal(t, digestBlocks-1, n.covers)
-	for _, at := range []int64{n.digest.offset - 1, n.digest.offset + 8} {
+	carrier, n := h.nth(block.DigestBlocks)
+	require.Equal(t, block.DigestBlocks-1, n.Covers)
+	for _, at := range []int64{n.Digest.Offset - 1, n.Digest.Offset + 8} {
 		bad := &signaltest.Block{Data: slices.Clone(carrier.Data), Holds: carrier.Holds}
 		bad.Data[at] ^= 1
 		h.blocks[0] = bad
@@ -153,44 +155,4 @@ func TestDamagedCardsFailALookupButNotAMerge(t *testing.T) {
 		_, err = h.sig.Verify(t.Context(), bad)
 		require.Equal(t, refusal.Damaged, refusal.Of(err))
 	}
-}
-
-func TestAProbeFetchesNearbyCardsTogether(t *testing.T) {
-	const count, places = 1 << 20, 500
-	entries := make([]uint64, count)
-	for i := range entries {
-		entries[i] = cards.Entry(hashOf(uint64(i)), i%places)
-	}
-	built, data := cards.Build(entries, places, traceRarity)
-	l := locating{scan: &scan{inFlight: newInFlight(maxScanBytes)}}
-	for _, c := range []struct{ hashes, reads, bytes int }{{1, 1, 8 << 10}, {3, 3, 24 << 10}, {MaxTraces, 2, len(data)}} {
-		b := &signaltest.Block{Data: append([]byte("before"), data...)}
-		var hashes []uint64
-		for i := range c.hashes {
-			hashes = append(hashes, hashOf(uint64(i)))
-		}
-		found, err := l.probe(t.Context(), b, &deck{built, int64(len("before"))}, slices.Sorted(slices.Values(hashes)))
-		require.NoError(t, err)
-		for i, hash := range hashes {
-			require.Contains(t, found[i%places], hash)
-		}
-		require.EqualValues(t, c.reads, b.Reads.Load())
-		require.LessOrEqual(t, b.BytesRead.Load(), int64(c.bytes))
-	}
-}
-
-func TestADigestIsHeldAgainstItsBlocks(t *testing.T) {
-	h := newHistory(t, digestBlocks+1)
-	require.NoError(t, h.sig.VerifyDigest(t.Context(), h.blocks[0], h.blocks))
-
-	var members []*noted
-	for i := range 3 {
-		_, n := h.nth(i)
-		members = append(members, n)
-	}
-	wrong := digestOf(t.Context(), members[:2])
-	wrong.roster = digestOf(t.Context(), members[1:]).roster
-	var merged signaltest.Sink
-	require.NoError(t, h.sig.merge(t.Context(), h.blocks[1:2], leftOut{horizon: keepAll}, wrong, &merged))
-	require.ErrorIs(t, h.sig.VerifyDigest(t.Context(), merged.Blocks[0], h.blocks), signal.ErrWrongDigest)
 }

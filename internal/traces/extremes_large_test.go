@@ -13,6 +13,8 @@ import (
 
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
+	"pail/internal/traces/block"
+	"pail/internal/traces/proto"
 )
 
 func checkExtremes(t *testing.T, names ...string) {
@@ -42,8 +44,8 @@ func TestLargeOriginsOfSpans(t *testing.T) {
 func TestLargeMergeOfSpansEndsABlockAtItsFooter(t *testing.T) {
 	const spans = 1000
 	n := newSmallNode(t, 128<<20)
-	fields := repeated(0, maxAttributeColumns, func(n int) []byte {
-		return textPair(spanAttributes, fmt.Sprintf("%0*d", maxColumnKeyBytes, n), strings.Repeat("x", 16<<10))
+	fields := repeated(0, block.MaxAttributeColumns, func(n int) []byte {
+		return textPair(proto.SpanAttributes, fmt.Sprintf("%0*d", block.MaxColumnKeyBytes, n), strings.Repeat("x", 16<<10))
 	})
 	for i := 1; i <= spans; i++ {
 		n.write(heavyTenant, requestOf(numbered(i, i, fields)))

@@ -24,6 +24,11 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
+	"pail/internal/traces/block"
+	"pail/internal/traces/proto"
+	"pail/internal/traces/query"
+	"pail/internal/traces/scan"
+	"pail/internal/traces/span"
 )
 
 // extreme is valid writes of one odd kind. Span n, counted from 1, is of trace n unless it says otherwise.
@@ -41,7 +46,7 @@ const heavyTenant = "heavy"
 var quietTenants = []string{"heavx", "heavz"}
 
 func numbered(trace, n int, more ...[]byte) []byte {
-	return spanOf(trace, 1, nest(spanID, binary.BigEndian.AppendUint64(nil, uint64(n))), slices.Concat(more...))
+	return spanOf(trace, 1, nest(proto.SpanID, binary.BigEndian.AppendUint64(nil, uint64(n))), slices.Concat(more...))
 }
 
 func repeated(first, end int, one func(n int) []byte) (b []byte) {
@@ -69,21 +74,21 @@ func noise(seed, size int) string {
 }
 
 func resourceOf(key, value string, scopes ...[]byte) []byte {
-	return nest(dataResources, nest(headField, textPair(resourceAttributes, key, value)), slices.Concat(scopes...))
+	return nest(proto.DataResources, nest(proto.HeadField, textPair(proto.ResourceAttributes, key, value)), slices.Concat(scopes...))
 }
 
 var extremes = []extreme{
 	{name: "services", spans: 1_000_000, batch: 10_000, request: func(first, end int) []byte {
 		return repeated(first, end, func(n int) []byte {
-			return resourceOf("service.name", fmt.Sprint("service ", n), nest(listField, numbered(n, n)))
+			return resourceOf("service.name", fmt.Sprint("service ", n), nest(proto.ListField, numbered(n, n)))
 		})
 	}},
 	{name: "span names", spans: 1_000_000, batch: 10_000, request: spansWith(func(n int) []byte {
-		return nest(spanName, fmt.Append(nil, "GET /users/", n))
+		return nest(proto.SpanName, fmt.Append(nil, "GET /users/", n))
 	})},
 	{name: "attribute keys", spans: 1_000_000, batch: 10_000, request: func(first, end int) []byte {
 		return requestOf(repeated(first, end, func(n int) []byte {
-			return numbered(first, n, textPair(spanAttributes, fmt.Sprint("key ", n), "v"))
+			return numbered(first, n, textPair(proto.SpanAttributes, fmt.Sprint("key ", n), "v"))
 		}))
 	}},
 	{name: "tenants", spans: 1_000_000, batch: 1, request: spansWith(func(int) []byte { return nil }), tenant: func(n int) string {
@@ -105,19 +110,19 @@ var extremes = []extreme{
 		return startAt([]uint64{0, math.MaxUint64, math.MaxInt64, scattered}[n%4])
 	})},
 	{name: "largest spans that compress", spans: 400, batch: 4, request: spansWith(func(n int) []byte {
-		return textPair(spanAttributes, fmt.Sprint("key ", n%maxAttributeColumns), fmt.Sprint(n, strings.Repeat("x", maxSpanBytes-200)))
+		return textPair(proto.SpanAttributes, fmt.Sprint("key ", n%block.MaxAttributeColumns), fmt.Sprint(n, strings.Repeat("x", maxSpanBytes-200)))
 	})},
 	{name: "largest names that do not", spans: 100, batch: 4, request: spansWith(func(n int) []byte {
-		return nest(spanName, []byte(noise(n, maxSpanBytes-200)))
+		return nest(proto.SpanName, []byte(noise(n, maxSpanBytes-200)))
 	})},
 	{name: "longest service", spans: 1_000_000, batch: 100_000, request: func(first, end int) []byte {
 		return resourceOf("service.name", noise(first, maxServiceBytes),
-			nest(listField, repeated(first, end, func(n int) []byte { return numbered(n, n) })))
+			nest(proto.ListField, repeated(first, end, func(n int) []byte { return numbered(n, n) })))
 	}},
 	{name: "largest resources with many spans", spans: 500_000, batch: 100_000, request: func(first, end int) []byte {
 		var b []byte
 		for ; first < end; first += 250 {
-			b = append(b, resourceOf("k", noise(first, maxOriginBytes-200), nest(listField, repeated(first, min(first+250, end), func(n int) []byte {
+			b = append(b, resourceOf("k", noise(first, maxOriginBytes-200), nest(proto.ListField, repeated(first, min(first+250, end), func(n int) []byte {
 				return numbered(n, n, startAt(epoch+uint64(n%250)*uint64(time.Minute)))
 			})))...)
 		}
@@ -125,7 +130,7 @@ var extremes = []extreme{
 	}},
 	{name: "largest resource with many scopes", spans: 1_000_000, batch: 100_000, request: func(first, end int) []byte {
 		return resourceOf("k", noise(first, maxOriginBytes-200), repeated(first, end, func(n int) []byte {
-			return nest(listField, nest(headField, nest(scopeName, fmt.Append(nil, n))), numbered(n, n))
+			return nest(proto.ListField, nest(proto.HeadField, nest(proto.ScopeName, fmt.Append(nil, n))), numbered(n, n))
 		}))
 	}},
 }
@@ -208,7 +213,7 @@ type smallNode struct {
 }
 
 func newSmallNode(t *testing.T, memory int64) *smallNode {
-	return &smallNode{T: t, Signal: traces{signaltest.Hasher, defaultRecentBytes, memory / 16}, memory: memory}
+	return &smallNode{T: t, Signal: sized(scan.DefaultRecentBytes, memory/16), memory: memory}
 }
 
 func (n *smallNode) write(tenant string, body []byte) {
@@ -292,14 +297,14 @@ func (n *smallNode) scanner(tenant string, limit int64) signal.Scanner {
 func (n *smallNode) read() {
 	ctx := n.Context()
 	for _, tenant := range quietTenants {
-		found, err := Search(ctx, n.scanner(tenant, n.memory/16), Filter{Window: AllTime}, 10)
+		found, err := query.Search(ctx, n.scanner(tenant, n.memory/16), span.Filter{Window: span.AllTime}, 10)
 		require.NoError(n, err)
 		require.Len(n, found, 2)
-		services, err := Services(ctx, n.scanner(tenant, n.memory/16), AllTime)
+		services, err := query.Services(ctx, n.scanner(tenant, n.memory/16), span.AllTime)
 		require.NoError(n, err)
 		require.Equal(n, []string{"unknown_service"}, services)
 	}
-	found, err := Find(ctx, n.scanner(heavyTenant, n.memory/16), keys.All, []ID{idOf(1)}, AllTime)
+	found, err := query.Find(ctx, n.scanner(heavyTenant, n.memory/16), keys.All, []span.ID{idOf(1)}, span.AllTime)
 	if err != nil && n.tooLargeToAnswer() {
 		require.Equal(n, refusal.OverLimit, refusal.Of(err))
 		return
@@ -361,7 +366,7 @@ func TestAWriteThatGrowsWithTheShardsIsChargedAndBounded(t *testing.T) {
 		src.Cuts = append(src.Cuts, (i+1)*(math.MaxUint64/1000))
 	}
 	resource := func(n int) []byte {
-		return resourceOf("k", noise(n, maxOriginBytes-200), nest(listField, repeated(1, 1000, func(n int) []byte { return numbered(n, n) })))
+		return resourceOf("k", noise(n, maxOriginBytes-200), nest(proto.ListField, repeated(1, 1000, func(n int) []byte { return numbered(n, n) })))
 	}
 	charged := 0
 	src.Memory = func(bytes int64) error {
@@ -388,27 +393,27 @@ func TestABlockEndsWhenItsIndexIsFull(t *testing.T) {
 	require.NoError(t, n.Merge(t.Context(), s.Blocks(), keepAll, &sink))
 	require.Greater(t, len(sink.blocks), 1)
 	n.blocks = sink.blocks
-	var ids []ID
+	var ids []span.ID
 	for trace := 1; trace <= traceCount; trace += 100 {
 		ids = append(ids, idOf(trace))
 	}
-	found, err := Find(t.Context(), n.scanner(source.Tenant, math.MaxInt64), keys.All, ids, AllTime)
+	found, err := query.Find(t.Context(), n.scanner(source.Tenant, math.MaxInt64), keys.All, ids, span.AllTime)
 	require.NoError(t, err)
 	require.Len(t, found, len(ids))
 }
 
 func TestAQuietTenantDecodesNoneOfAHeavyOnesRows(t *testing.T) {
 	n := newSmallNode(t, 4<<30)
-	n.write(heavyTenant, spansWith(func(n int) []byte { return nest(spanName, []byte(noise(n, 3<<20))) })(1, 9))
+	n.write(heavyTenant, spansWith(func(n int) []byte { return nest(proto.SpanName, []byte(noise(n, 3<<20))) })(1, 9))
 	for _, tenant := range quietTenants {
 		n.write(tenant, requestOf(spanOf(1, 1)))
 	}
 	n.flush()
 	for _, tenant := range quietTenants {
-		found, err := Search(t.Context(), n.scanner(tenant, 1<<20), Filter{Window: AllTime}, 10)
+		found, err := query.Search(t.Context(), n.scanner(tenant, 1<<20), span.Filter{Window: span.AllTime}, 10)
 		require.NoError(t, err)
 		require.Len(t, found, 1)
-		operations, err := Operations(t.Context(), n.scanner(tenant, 1<<20), "unknown_service", AllTime)
+		operations, err := query.Operations(t.Context(), n.scanner(tenant, 1<<20), "unknown_service", span.AllTime)
 		require.NoError(t, err)
 		require.Len(t, operations, 1)
 	}
@@ -430,7 +435,7 @@ func TestALargeTraceThatFitsAQueryIsAnsweredHoweverOftenItIsStored(t *testing.T)
 	const spans = 200
 	n := newSmallNode(t, 16*limit)
 	for i := 0; i < spans; i += 5 {
-		n.write(heavyTenant, requestOf(repeated(i+1, i+6, func(n int) []byte { return numbered(1, n, nest(spanName, []byte(noise(n, limit*3/4/spans)))) })))
+		n.write(heavyTenant, requestOf(repeated(i+1, i+6, func(n int) []byte { return numbered(1, n, nest(proto.SpanName, []byte(noise(n, limit*3/4/spans)))) })))
 		var sink signaltest.Sink
 		require.NoError(t, n.Flush(t.Context(), keys.All, n.chunks, &sink))
 		slow := slowBlock{sink.Blocks[0], time.Millisecond}
@@ -453,7 +458,7 @@ func TestALargeTraceThatFitsAQueryIsAnsweredHoweverOftenItIsStored(t *testing.T)
 		reply, err := n.NewTail(keys.All, nil).Scan(t.Context(), v, request)
 		return [][]byte{reply}, err
 	}}
-	found, err := Find(t.Context(), sc, keys.All, []ID{idOf(1)}, AllTime)
+	found, err := query.Find(t.Context(), sc, keys.All, []span.ID{idOf(1)}, span.AllTime)
 	require.NoError(t, err)
 	require.Len(t, found[0].Spans, spans)
 	require.Positive(t, cost.mostBorrowed)

@@ -13,6 +13,9 @@ import (
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
 	"pail/internal/store/segment"
+	"pail/internal/traces/block"
+	"pail/internal/traces/query"
+	"pail/internal/traces/span"
 	"pail/lab/fleet"
 )
 
@@ -103,8 +106,8 @@ func TestBlocksOfManyGroupsAnswerAsTheTailDoesInFewReads(t *testing.T) {
 			require.NoError(t, s.Flush(t.Context()))
 		}
 	}
-	search := func(s *signaltest.Store, f Filter) []Trace {
-		found, err := Search(t.Context(), s.Scanner("a"), f, 20)
+	search := func(s *signaltest.Store, f span.Filter) []span.Trace {
+		found, err := query.Search(t.Context(), s.Scanner("a"), f, 20)
 		require.NoError(t, err)
 		return found
 	}
@@ -115,25 +118,25 @@ func TestBlocksOfManyGroupsAnswerAsTheTailDoesInFewReads(t *testing.T) {
 	}
 	s.Trim()
 	require.NoError(t, s.Merge(t.Context(), keepAll))
-	require.Greater(t, s.Blocks()[0].Contents().Rows, int64(7*groupRows))
+	require.Greater(t, s.Blocks()[0].Contents().Rows, int64(7*block.GroupRows))
 
-	past := Window{epoch, epoch + uint64(100*time.Second)}
-	for _, f := range []Filter{
-		{Window: AllTime}, {Window: past, Service: w.ServiceName(1), Operation: "GET"},
-		{Window: AllTime, Tags: map[string]string{"error": "true"}}, {Window: past, MinDuration: 300 * time.Millisecond},
+	past := span.Window{Start: epoch, End: epoch + uint64(100*time.Second)}
+	for _, f := range []span.Filter{
+		{Window: span.AllTime}, {Window: past, Service: w.ServiceName(1), Operation: "GET"},
+		{Window: span.AllTime, Tags: map[string]string{"error": "true"}}, {Window: past, MinDuration: 300 * time.Millisecond},
 	} {
 		want := search(tail, f)
 		require.Len(t, want, 20)
-		require.True(t, slices.EqualFunc(want, search(s, f), func(a, b Trace) bool { return slices.Equal(a.OTLP(), b.OTLP()) }))
+		require.True(t, slices.EqualFunc(want, search(s, f), func(a, b span.Trace) bool { return slices.Equal(a.OTLP(), b.OTLP()) }))
 	}
 
-	id := search(s, Filter{Window: past})[0].ID
+	id := search(s, span.Filter{Window: past})[0].ID
 	reads(s.Blocks())
-	found, err := Find(t.Context(), s.Scanner("a"), keys.All, []ID{id, idOf(1), idOf(2)}, AllTime)
+	found, err := query.Find(t.Context(), s.Scanner("a"), keys.All, []span.ID{id, idOf(1), idOf(2)}, span.AllTime)
 	require.NoError(t, err)
 	require.Len(t, found, 1)
 	require.EqualValues(t, 1, reads(s.Blocks()))
-	require.Empty(t, search(s, Filter{Window: AllTime, Service: "nobody"}))
+	require.Empty(t, search(s, span.Filter{Window: span.AllTime, Service: "nobody"}))
 	require.Zero(t, reads(s.Blocks()))
 }
 
@@ -192,16 +195,16 @@ func BenchmarkShard(b *testing.B) {
 	s := newStore()
 	_, err := s.Commit(signal.Write{Chunks: chunks})
 	require.NoError(b, err)
-	filter := Filter{Window: AllTime, Service: w.ServiceName(10), Operation: "GET"}
-	found, err := Search(b.Context(), s.Scanner("a"), filter, 1)
+	filter := span.Filter{Window: span.AllTime, Service: w.ServiceName(10), Operation: "GET"}
+	found, err := query.Search(b.Context(), s.Scanner("a"), filter, 1)
 	require.NoError(b, err)
 	for _, place := range []string{"Tail", "Block"} {
 		runStep(b, "FindIn"+place, 1, "query", func() error {
-			_, err := Find(b.Context(), s.Scanner("a"), keys.All, []ID{found[0].ID}, AllTime)
+			_, err := query.Find(b.Context(), s.Scanner("a"), keys.All, []span.ID{found[0].ID}, span.AllTime)
 			return err
 		})
 		runStep(b, "SearchIn"+place, 1, "query", func() error {
-			_, err := Search(b.Context(), s.Scanner("a"), filter, 20)
+			_, err := query.Search(b.Context(), s.Scanner("a"), filter, 20)
 			return err
 		})
 		require.NoError(b, s.Flush(b.Context()))
@@ -219,7 +222,7 @@ func BenchmarkSearchOfManyCommits(b *testing.B) {
 	}
 	for _, rank := range []int{0, 30, 1000} {
 		runStep(b, fmt.Sprint("Service", rank), 1, "query", func() error {
-			_, err := search(b.Context(), s.Scanner("a"), searchIDsVerb, Filter{Window: AllTime, Service: w.ServiceName(rank)}, 20)
+			_, _, err := query.SearchIDs(b.Context(), s.Scanner("a"), span.Filter{Window: span.AllTime, Service: w.ServiceName(rank)}, 20)
 			return err
 		})
 	}

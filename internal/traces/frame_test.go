@@ -16,6 +16,11 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
+	"pail/internal/traces/block"
+	"pail/internal/traces/proto"
+	"pail/internal/traces/query"
+	"pail/internal/traces/scan"
+	"pail/internal/traces/span"
 	"pail/internal/traces/traceql"
 )
 
@@ -96,8 +101,8 @@ func (r *columnTrial) write() {
 		spans = append(spans, r.nextSpan())
 	}
 	body := encode(r, spans...)
-	number := nest(spanAttributes, nest(pairKey, []byte("x")), nest(pairValue, []byte{byte(valueInt) << 3, 1}))
-	text := textPair(spanAttributes, "x", "a")
+	number := nest(proto.SpanAttributes, nest(proto.PairKey, []byte("x")), nest(proto.PairValue, []byte{byte(proto.ValueInt) << 3, 1}))
+	text := textPair(proto.SpanAttributes, "x", "a")
 	body = append(body, requestOf(spanOf(1, byte(1+r.IntN(250)), number, text), spanOf(1, byte(1+r.IntN(250)), text, number))...)
 	w, err := DecodeOTLP(signal.Source{Tenant: oneOf(r.dice, "a", "a", "a", "b"), Hasher: signaltest.Hasher, Cuts: r.cuts()}, body)
 	require.NoError(r, err)
@@ -118,7 +123,7 @@ func (r *columnTrial) change() {
 	}
 	switch step {
 	case 0, 1:
-		horizon := int64(epoch/nanosPerMilli) + oneOf[int64](r.dice, 0, 0, 1)
+		horizon := int64(epoch/span.NanosPerMilli) + oneOf[int64](r.dice, 0, 0, 1)
 		require.NoError(r, r.store.Merge(r.ctx, func(string) int64 { return horizon }))
 	case 2:
 		require.NoError(r, r.store.Restart(r.ctx, r.cuts(), false))
@@ -158,7 +163,7 @@ func (r *columnTrial) metric() string {
 
 // both returns what is answered by columns, which must be what is answered by rows.
 func both[T any](r *columnTrial, what string, ask func(context.Context) (T, error)) T {
-	want, err := ask(context.WithValue(r.ctx, byRowsKey{}, true))
+	want, err := ask(context.WithValue(r.ctx, scan.ByRowsKey{}, true))
 	require.NoError(r, err, what)
 	got, err := ask(r.ctx)
 	require.NoError(r, err, what)
@@ -168,17 +173,19 @@ func both[T any](r *columnTrial, what string, ask func(context.Context) (T, erro
 
 func (r *columnTrial) compareWays() (answered bool) {
 	sc, a, b := r.store.Scanner(oneOf(r.dice, "a", "a", "b")), r.time(), r.time()
-	w := oneOf(r.dice, Window{0, epoch + uint64(4*time.Minute)}, Window{min(a, b), max(a, b)})
+	w := oneOf(r.dice, span.Window{Start: 0, End: epoch + uint64(4*time.Minute)}, span.Window{Start: min(a, b), End: max(a, b)})
 	grid := oneOf(r.dice, onePoint, traceql.Grid{First: epoch, Step: uint64(time.Minute), Points: 5}, traceql.Grid{First: epoch + 1, Step: uint64(7 * time.Second), Points: 40})
 	text := r.metric()
-	series := both(r, fmt.Sprint(text, w), func(ctx context.Context) ([]traceql.Series, error) { return Measure(ctx, sc, parsed(r, text), w, grid) })
+	series := both(r, fmt.Sprint(text, w), func(ctx context.Context) ([]traceql.Series, error) {
+		return query.Measure(ctx, sc, parsed(r, text), w, grid)
+	})
 
 	text = r.selector()
 	fields := []traceql.Field{traceql.FieldNamed(r.storedField()), {Intrinsic: traceql.Keys, Scope: oneOf(r.dice, traceql.Scopes...)}}
 	both(r, fmt.Sprint(text, w, fields), func(ctx context.Context) ([][]traceql.Value, error) {
-		return Values(ctx, sc, parsed(r, text), w, fields...)
+		return query.Values(ctx, sc, parsed(r, text), w, fields...)
 	})
-	both(r, fmt.Sprint("dependencies in ", w), func(ctx context.Context) ([]Dependency, error) { return Dependencies(ctx, sc, w) })
+	both(r, fmt.Sprint("dependencies in ", w), func(ctx context.Context) ([]query.Dependency, error) { return query.Dependencies(ctx, sc, w) })
 	return len(series) > 1
 }
 
@@ -187,9 +194,9 @@ func TestColumnsAnswerAsRowsDo(t *testing.T) {
 	for seed := range *columnSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := &columnTrial{trial: trial{T: t, dice: dice{rand.New(rand.NewPCG(seed, 1))}}}
-			r.ctx = context.WithValue(t.Context(), groupRowsKey{}, oneOf(r.dice, 3, 20, 100, groupRows))
+			r.ctx = context.WithValue(t.Context(), block.GroupRowsKey{}, oneOf(r.dice, 3, 20, 100, block.GroupRows))
 			r.traces, r.idsApart = oneOf(r.dice, 2, 8, 50, 300), oneOf(r.dice, 0, 12, 250)
-			sig := oneOf[signal.Signal](r.dice, New(signaltest.Hasher), traces{hasher: signaltest.Hasher, flushBytes: 64 << 10})
+			sig := oneOf[signal.Signal](r.dice, New(signaltest.Hasher), sized(0, 64<<10))
 			r.store = signaltest.New(deleting{sig, &r.deleted}, r.cuts())
 			for range 6 {
 				r.write()
@@ -210,12 +217,12 @@ func TestARetryIsReadWholeOnlyOnce(t *testing.T) {
 	const spans = 1500
 	store := wideStore(t, 1, spans/10, 700)
 	for _, s := range findSpans(t, store, 7) {
-		commitSpans(t, store, nest(listField, s.appendOTLP(nil)))
+		commitSpans(t, store, nest(proto.ListField, s.AppendOTLP(nil)))
 	}
 	block := store.Blocks()[0].(*signaltest.Block)
 	bytesRead := func() int64 {
 		block.BytesRead.Store(0)
-		series, err := Measure(t.Context(), store.Scanner("a"), parsed(t, "{} | count_over_time()"), AllTime, onePoint)
+		series, err := query.Measure(t.Context(), store.Scanner("a"), parsed(t, "{} | count_over_time()"), span.AllTime, onePoint)
 		require.NoError(t, err)
 		require.EqualValues(t, spans, series[0].Points[0].Value)
 		return block.BytesRead.Load()
@@ -230,11 +237,11 @@ func TestDependenciesAreNotLimitedAsSeriesAre(t *testing.T) {
 	for service := range services {
 		var spans [][]byte
 		for trace := range services {
-			parent := nest(spanParent, []byte{7: byte(1 + trace)})
+			parent := nest(proto.SpanParent, []byte{7: byte(1 + trace)})
 			spans = append(spans, spanOf(1+trace, byte(1+service), parent))
 		}
-		resource := nest(headField, textPair(resourceAttributes, "service.name", fmt.Sprint("s", service)))
-		body = append(body, nest(dataResources, resource, nest(listField, spans...))...)
+		resource := nest(proto.HeadField, textPair(proto.ResourceAttributes, "service.name", fmt.Sprint("s", service)))
+		body = append(body, nest(proto.DataResources, resource, nest(proto.ListField, spans...))...)
 	}
 	store := newStore()
 	w, err := DecodeOTLP(source, body)
@@ -242,8 +249,8 @@ func TestDependenciesAreNotLimitedAsSeriesAre(t *testing.T) {
 	_, err = store.Commit(w)
 	require.NoError(t, err)
 	require.NoError(t, store.Flush(t.Context()))
-	all, err := Dependencies(t.Context(), store.Scanner("a"), AllTime)
+	all, err := query.Dependencies(t.Context(), store.Scanner("a"), span.AllTime)
 	require.NoError(t, err)
 	require.Equal(t, services*(services-1), len(all))
-	require.Equal(t, Dependency{"s0", "s1", 1}, all[0])
+	require.Equal(t, query.Dependency{Parent: "s0", Child: "s1", Calls: 1}, all[0])
 }

@@ -8,6 +8,9 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/signal"
+	"pail/internal/traces/proto"
+	"pail/internal/traces/query"
+	"pail/internal/traces/span"
 )
 
 // scanning is a scanner with another Scan.
@@ -21,16 +24,16 @@ func (s scanning) Scan(_ context.Context, _ keys.Range, request []byte) ([][]byt
 }
 
 func askEverything(ctx context.Context, sc signal.Scanner) {
-	_, _ = Find(ctx, sc, keys.All, []ID{idOf(1)}, AllTime)
-	_, _ = Search(ctx, sc, Filter{Window: AllTime}, 2)
-	_, _ = Services(ctx, sc, AllTime)
-	_, _ = Operations(ctx, sc, "unknown_service", AllTime)
+	_, _ = query.Find(ctx, sc, keys.All, []span.ID{idOf(1)}, span.AllTime)
+	_, _ = query.Search(ctx, sc, span.Filter{Window: span.AllTime}, 2)
+	_, _ = query.Services(ctx, sc, span.AllTime)
+	_, _ = query.Operations(ctx, sc, "unknown_service", span.AllTime)
 }
 
 // FuzzRequestAndReply holds that neither end of a scan can be made to panic by the other.
 func FuzzRequestAndReply(f *testing.F) {
 	s := newStore()
-	commitSpans(f, s, spanOf(1, 1, textPair(spanAttributes, "k", "v")), spanOf(2, 1))
+	commitSpans(f, s, spanOf(1, 1, textPair(proto.SpanAttributes, "k", "v")), spanOf(2, 1))
 	require.NoError(f, s.Flush(f.Context()))
 	commitSpans(f, s, spanOf(1, 2))
 	shard := s.Scanner(source.Tenant)
@@ -45,19 +48,5 @@ func FuzzRequestAndReply(f *testing.F) {
 	f.Fuzz(func(t *testing.T, request, reply []byte) {
 		_, _ = shard.Scan(t.Context(), keys.All, request)
 		askEverything(t.Context(), scanning{shard, func([]byte) ([][]byte, error) { return [][]byte{reply}, nil }})
-	})
-}
-
-func FuzzAUUIDGivesItsTextBack(f *testing.F) {
-	for _, last := range "0f9aFg/:`-" {
-		f.Add("01234567-89ab-cdef-0123-456789abcde" + string(last))
-	}
-	f.Add("01234567-89ab-cdef-01230456789abcdef")
-	f.Fuzz(func(t *testing.T, s string) {
-		var id uuid
-		if id.parse([]byte(s)) {
-			text := id.text()
-			require.Equal(t, s, string(text[:]))
-		}
 	})
 }

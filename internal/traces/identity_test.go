@@ -17,6 +17,12 @@ import (
 	"pail/internal/columns"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
+	"pail/internal/traces/block"
+	"pail/internal/traces/chunk"
+	"pail/internal/traces/proto"
+	"pail/internal/traces/protocol"
+	"pail/internal/traces/query"
+	"pail/internal/traces/span"
 )
 
 func TestASpanCountsOnceWhateverTheOrderOfItsAttributes(t *testing.T) {
@@ -30,23 +36,23 @@ func TestASpanCountsOnceWhateverTheOrderOfItsAttributes(t *testing.T) {
 			}
 			return slices.Concat(pairs...)
 		}
-		aMap := nest(spanAttributes, nest(pairKey, []byte("map")), nest(pairValue, nest(valueMap, two(0, listValues))))
-		span := spanOf(1, 1, aMap, two(1, spanAttributes), nest(spanEvents, two(2, eventAttributes)), nest(spanLinks, two(3, linkAttributes)))
-		scope := nest(listField, nest(headField, two(4, scopeAttributes)), span)
-		w, err := DecodeOTLP(source, nest(dataResources, nest(headField, two(5, resourceAttributes)), scope))
+		aMap := nest(proto.SpanAttributes, nest(proto.PairKey, []byte("map")), nest(proto.PairValue, nest(proto.ValueMap, two(0, proto.ListValues))))
+		span := spanOf(1, 1, aMap, two(1, proto.SpanAttributes), nest(proto.SpanEvents, two(2, proto.EventAttributes)), nest(proto.SpanLinks, two(3, proto.LinkAttributes)))
+		scope := nest(proto.ListField, nest(proto.HeadField, two(4, proto.ScopeAttributes)), span)
+		w, err := DecodeOTLP(source, nest(proto.DataResources, nest(proto.HeadField, two(5, proto.ResourceAttributes)), scope))
 		require.NoError(t, err)
 		_, err = s.Commit(w)
 		require.NoError(t, err)
 	}
 	for range 2 {
 		require.Len(t, findSpans(t, s, 1), 1)
-		outlines, err := FindOutlines(t.Context(), s.Scanner("a"), keys.All, []ID{idOf(1)}, AllTime)
+		outlines, err := query.FindOutlines(t.Context(), s.Scanner("a"), keys.All, []span.ID{idOf(1)}, span.AllTime)
 		require.NoError(t, err)
 		require.Len(t, outlines[0].Spans, 1)
-		for _, query := range []string{"{} | count_over_time()", `{ traceDuration >= 0s && .map != "" } | count_over_time()`, "{} | compare({})"} {
-			series, err := Measure(t.Context(), s.Scanner("a"), parsed(t, query), AllTime, onePoint)
+		for _, asked := range []string{"{} | count_over_time()", `{ traceDuration >= 0s && .map != "" } | count_over_time()`, "{} | compare({})"} {
+			series, err := query.Measure(t.Context(), s.Scanner("a"), parsed(t, asked), span.AllTime, onePoint)
 			require.NoError(t, err)
-			require.EqualValues(t, 1, series[0].Points[0].Value, query)
+			require.EqualValues(t, 1, series[0].Points[0].Value, asked)
 		}
 		require.NoError(t, s.Flush(t.Context()))
 		s.Trim()
@@ -56,12 +62,12 @@ func TestASpanCountsOnceWhateverTheOrderOfItsAttributes(t *testing.T) {
 	require.Len(t, slices.Compact(hashes), 1, "and SQL takes those for one")
 }
 
-// hashesIn returns the values of a block's hashColumn, in order of size.
+// hashesIn returns the values of a block's block.HashColumn, in order of size.
 func hashesIn(t *testing.T, b signal.Block) (hashes []int64) {
-	opened, err := openBlock(t.Context(), b)
+	opened, err := block.Open(t.Context(), b)
 	require.NoError(t, err)
 	last := len(opened.Columns) - 1
-	require.Equal(t, hashColumn.Name, opened.Columns[last].Name)
+	require.Equal(t, block.HashColumn.Name, opened.Columns[last].Name)
 	for group := range opened.Groups {
 		pages, err := opened.Read(t.Context(), []int{group}, []int{last})
 		require.NoError(t, err)
@@ -76,16 +82,16 @@ func hashesIn(t *testing.T, b signal.Block) (hashes []int64) {
 func TestSpansThatDifferInAnythingHaveDifferentHashesForSQL(t *testing.T) {
 	s := newStore()
 	number := func(n uint64) []byte {
-		return nest(spanAttributes, nest(pairKey, []byte("a")), nest(pairValue, appendNumber(nil, valueInt, protowire.VarintType, n)))
+		return nest(proto.SpanAttributes, nest(proto.PairKey, []byte("a")), nest(proto.PairValue, proto.AppendNumber(nil, proto.ValueInt, protowire.VarintType, n)))
 	}
 	differences := [][]byte{
-		nil, textPair(spanAttributes, "a", "1"), textPair(spanAttributes, "a", "2"), textPair(spanAttributes, "b", "1"), number(1), number(2),
-		slices.Concat(number(1), number(1)), nest(spanEvents, textPair(eventAttributes, "a", "1")), nest(spanLinks, textPair(linkAttributes, "a", "1")),
+		nil, textPair(proto.SpanAttributes, "a", "1"), textPair(proto.SpanAttributes, "a", "2"), textPair(proto.SpanAttributes, "b", "1"), number(1), number(2),
+		slices.Concat(number(1), number(1)), nest(proto.SpanEvents, textPair(proto.EventAttributes, "a", "1")), nest(proto.SpanLinks, textPair(proto.LinkAttributes, "a", "1")),
 	}
 	for _, difference := range differences {
 		commitSpans(t, s, spanOf(1, 1, difference))
 	}
-	w, err := DecodeOTLP(source, nest(dataResources, nest(headField, textPair(resourceAttributes, "host", "h")), nest(listField, spanOf(1, 1))))
+	w, err := DecodeOTLP(source, nest(proto.DataResources, nest(proto.HeadField, textPair(proto.ResourceAttributes, "host", "h")), nest(proto.ListField, spanOf(1, 1))))
 	require.NoError(t, err)
 	_, err = s.Commit(w)
 	require.NoError(t, err)
@@ -95,19 +101,19 @@ func TestSpansThatDifferInAnythingHaveDifferentHashesForSQL(t *testing.T) {
 
 func TestASpanWhoseNaNAnEarlierReleaseStoredWithOtherBitsCountsOnce(t *testing.T) {
 	s := newStore()
-	value := appendNumber(nil, valueDouble, protowire.Fixed64Type, 0x7FF8<<48)
-	span := spanOf(1, 1, nest(spanAttributes, nest(pairKey, []byte("ratio")), nest(pairValue, value)))
-	old, err := DecodeOTLP(source, requestOf(span))
+	value := proto.AppendNumber(nil, proto.ValueDouble, protowire.Fixed64Type, 0x7FF8<<48)
+	one := spanOf(1, 1, nest(proto.SpanAttributes, nest(proto.PairKey, []byte("ratio")), nest(proto.PairValue, value)))
+	old, err := DecodeOTLP(source, requestOf(one))
 	require.NoError(t, err)
 	at := bytes.Index(old.Chunks[0].Data, value[1:])
 	require.Positive(t, at)
 	binary.LittleEndian.PutUint64(old.Chunks[0].Data[at:], 0xFFF8<<48)
 	_, err = s.Commit(old)
 	require.NoError(t, err)
-	commitSpans(t, s, span)
+	commitSpans(t, s, one)
 
 	require.Len(t, findSpans(t, s, 1), 1)
-	series, err := Measure(t.Context(), s.Scanner("a"), parsed(t, "{ .ratio != 1 } | count_over_time()"), AllTime, onePoint)
+	series, err := query.Measure(t.Context(), s.Scanner("a"), parsed(t, "{ .ratio != 1 } | count_over_time()"), span.AllTime, onePoint)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, series[0].Points[0].Value)
 }
@@ -124,7 +130,7 @@ func TestADeletionFindsTheSpansOfALongTraceWithoutHoldingThem(t *testing.T) {
 	v.Borrow = func(int64) error { return nil }
 	v.Charge = func(bytes int64) error {
 		if held.Add(bytes) > 1<<20 && bytes > 0 {
-			return errAnswerTooLarge
+			return protocol.ErrAnswerTooLarge
 		}
 		return nil
 	}
@@ -140,21 +146,21 @@ func TestADeletionFindsTheSpansOfALongTraceWithoutHoldingThem(t *testing.T) {
 // Nodes of two releases outline a trace and fetch its pages for each other.
 func TestAnOutlineHasTheHashesThatFormat4sFirstReleaseGave(t *testing.T) {
 	s := newStore()
-	a, b := textPair(spanAttributes, "a", "1"), textPair(spanAttributes, "b", "2")
-	var theirs []OutlinedSpan
+	a, b := textPair(proto.SpanAttributes, "a", "1"), textPair(proto.SpanAttributes, "b", "2")
+	var theirs []protocol.OutlinedSpan
 	for _, span := range [][]byte{spanOf(1, 1, a, b), spanOf(1, 1, b, a)} {
 		alone := newStore()
 		commitSpans(t, alone, span)
 		commitSpans(t, s, span)
 		sent := findSpans(t, alone, 1)[0]
-		hash := xxh3.HashSeed(sent.appendOTLP(nil), xxh3.HashSeed(sent.scope, xxh3.HashSeed(sent.resource, signaltest.Hasher.Seed("a"))))
-		theirs = append(theirs, OutlinedSpan{start: sent.Start, hash: hash})
+		hash := xxh3.HashSeed(sent.AppendOTLP(nil), xxh3.HashSeed(sent.RawScope, xxh3.HashSeed(sent.RawResource, signaltest.Hasher.Seed("a"))))
+		theirs = append(theirs, protocol.OutlinedSpan{Start: sent.Start, Hash: hash})
 	}
-	_, err := Fetch(t.Context(), s.Scanner("a"), keys.All, []Outline{{idOf(1), theirs}})
+	_, err := query.Fetch(t.Context(), s.Scanner("a"), keys.All, []query.Outline{{ID: idOf(1), Spans: theirs}})
 	require.NoError(t, err)
-	own, err := FindOutlines(t.Context(), s.Scanner("a"), keys.All, []ID{idOf(1)}, AllTime)
+	own, err := query.FindOutlines(t.Context(), s.Scanner("a"), keys.All, []span.ID{idOf(1)}, span.AllTime)
 	require.NoError(t, err)
-	require.Equal(t, min(theirs[0].hash, theirs[1].hash), own[0].Spans[0].hash)
+	require.Equal(t, min(theirs[0].Hash, theirs[1].Hash), own[0].Spans[0].Hash)
 }
 
 func TestTheShortCutsOfAFlushGiveThePlainHashes(t *testing.T) {
@@ -168,13 +174,13 @@ func TestTheShortCutsOfAFlushGiveThePlainHashes(t *testing.T) {
 		require.NoError(t, err)
 		w, err := decodeAnyTime(source, body)
 		require.NoError(t, err)
-		var i identifier
-		require.NoError(t, new(chunk).eachSpan(w.Chunks[0].Data, func(s *Span) {
-			require.Equal(t, i.add(7, s.resource, resourceFields), i.addResource(7, s.resource))
-			for r := (pairReader{rest: s.attributes}); r.next(); {
-				require.Equal(t, r.tag().term(), r.term())
-				speltOut := pair{key: r.key, value: r.value}
-				require.Equal(t, i.ofPair(&speltOut), i.ofPair(&r.pair))
+		var i span.Identifier
+		require.NoError(t, new(chunk.Reader).EachSpan(w.Chunks[0].Data, func(s *span.Span) {
+			require.Equal(t, i.Add(7, s.RawResource, span.ResourceFields), i.AddResource(7, s.RawResource))
+			for r := (span.PairReader{Rest: s.Attributes}); r.Next(); {
+				require.Equal(t, r.Tag().Term(), r.Term())
+				speltOut := span.Pair{Key: r.Key, Value: r.Value}
+				require.Equal(t, i.OfPair(&speltOut), i.OfPair(&r.Pair))
 			}
 		}))
 	})

@@ -13,6 +13,9 @@ import (
 	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
+	"pail/internal/traces/proto"
+	"pail/internal/traces/query"
+	"pail/internal/traces/span"
 )
 
 // noisyServices is a node with some copies of a trace whose every span has a long service of its own.
@@ -21,7 +24,7 @@ func noisyServices(t *testing.T, memory int64, copies int) *smallNode {
 	const spans = 1000
 	n := newSmallNode(t, memory)
 	n.write(heavyTenant, repeated(1, spans+1, func(i int) []byte {
-		return resourceOf("service.name", noise(i, maxServiceBytes), nest(listField, numbered(1, i)))
+		return resourceOf("service.name", noise(i, maxServiceBytes), nest(proto.ListField, numbered(1, i)))
 	}))
 	for range copies {
 		var sink signaltest.Sink
@@ -73,7 +76,7 @@ func (n *smallNode) lookUp(read sched.Read) (*scanCost, error) {
 		reply, err := n.NewTail(keys.All, nil).Scan(ctx, v, request)
 		return [][]byte{reply}, err
 	}}
-	_, err := Find(ctx, sc, keys.All, []ID{idOf(1)}, AllTime)
+	_, err := query.Find(ctx, sc, keys.All, []span.ID{idOf(1)}, span.AllTime)
 	return cost, err
 }
 

@@ -18,6 +18,8 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
+	"pail/internal/traces/query"
+	"pail/internal/traces/span"
 )
 
 const epoch = 1_800_000_000 * uint64(time.Second)
@@ -52,7 +54,7 @@ func pick[T any](t *rapid.T, from ...T) T { return rapid.SampledFrom(from).Draw(
 func drawValue(t *rapid.T, v pcommon.Value, depth int) {
 	switch rapid.IntRange(0, 7-2*(depth/2)).Draw(t, "") {
 	case 0:
-		v.SetStr(pick(t, "1", "", "é", string(make([]byte, longTextForm-1)), string(make([]byte, longTextForm)),
+		v.SetStr(pick(t, "1", "", "é", string(make([]byte, span.LongTextForm-1)), string(make([]byte, span.LongTextForm)),
 			"01234567-89ab-cdef-0123-456789abcdef", "01234567-89AB-cdef-0123-456789abcdef"))
 	case 1:
 		v.SetInt(pick[int64](t, 1, 0, -1, math.MaxInt64))
@@ -83,7 +85,7 @@ func decodeAnyTime(src signal.Source, body []byte) (signal.Write, error) {
 	return decodeOTLP(src, body, func(_, _ uint64) error { return nil })
 }
 
-func drawID(t *rapid.T) ID { return ID{15: rapid.ByteRange(1, 12).Draw(t, "trace")} }
+func drawID(t *rapid.T) span.ID { return span.ID{15: rapid.ByteRange(1, 12).Draw(t, "trace")} }
 
 func drawSpan(t *rapid.T) sent {
 	all := ptrace.NewTraces()
@@ -152,7 +154,7 @@ func encode(t require.TestingT, spans ...sent) []byte {
 }
 
 // spansOf returns each span of a trace as sent.String does, sorted.
-func spansOf(t require.TestingT, trace Trace) []string {
+func spansOf(t require.TestingT, trace span.Trace) []string {
 	all, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(trace.OTLP())
 	require.NoError(t, err)
 	return sent{all}.each()
@@ -227,12 +229,12 @@ func (m *model) flush(t *rapid.T) {
 // merge drops the oldest spans of one tenant.
 func (m *model) merge(t *rapid.T) {
 	m.store.Trim()
-	horizon := map[string]int64{"a": pick(t, 0, int64(epoch/nanosPerMilli))}
+	horizon := map[string]int64{"a": pick(t, 0, int64(epoch/span.NanosPerMilli))}
 	require.NoError(t, m.store.Merge(m.ctx, func(tenant string) int64 { return horizon[tenant] }))
 	left := map[string]bool{}
 	for i := range m.commits[:m.flushed] {
 		c := &m.commits[i]
-		c.spans = slices.DeleteFunc(c.spans, func(s sent) bool { return int64(s.span().StartTimestamp()/nanosPerMilli) < horizon[c.tenant] })
+		c.spans = slices.DeleteFunc(c.spans, func(s sent) bool { return int64(s.span().StartTimestamp()/span.NanosPerMilli) < horizon[c.tenant] })
 		for _, s := range c.spans {
 			left[c.tenant+s.String()] = true
 		}
@@ -253,9 +255,9 @@ func (m *model) visible(tenant string) (spans []sent) {
 	return spans
 }
 
-func (m *model) trace(tenant string, id ID, w Window) (spans []string) {
+func (m *model) trace(tenant string, id span.ID, w span.Window) (spans []string) {
 	for _, s := range m.visible(tenant) {
-		if start := uint64(s.span().StartTimestamp()); ID(s.span().TraceID()) == id && w.Start <= start && start <= w.End {
+		if start := uint64(s.span().StartTimestamp()); span.ID(s.span().TraceID()) == id && w.Start <= start && start <= w.End {
 			spans = append(spans, s.String())
 		}
 	}
@@ -263,14 +265,14 @@ func (m *model) trace(tenant string, id ID, w Window) (spans []string) {
 	return slices.Compact(spans)
 }
 
-func drawWindow(t *rapid.T) Window {
+func drawWindow(t *rapid.T) span.Window {
 	a, b := pick(t, starts...), pick(t, starts...)
-	return pick(t, AllTime, Window{min(a, b), max(a, b)})
+	return pick(t, span.AllTime, span.Window{Start: min(a, b), End: max(a, b)})
 }
 
 func (m *model) checkFind(t *rapid.T, tenant string) {
 	id, w := drawID(t), drawWindow(t)
-	found, err := Find(m.ctx, m.store.Scanner(tenant), pick(t, keys.All, keys.One(Key(signaltest.Hasher, tenant, id))), []ID{id}, w)
+	found, err := query.Find(m.ctx, m.store.Scanner(tenant), pick(t, keys.All, keys.One(Key(signaltest.Hasher, tenant, id))), []span.ID{id}, w)
 	require.NoError(t, err)
 	var got []string
 	for _, trace := range found {
@@ -280,7 +282,7 @@ func (m *model) checkFind(t *rapid.T, tenant string) {
 	require.Equal(t, m.trace(tenant, id, w), got)
 }
 
-func (s sent) matches(f Filter) bool {
+func (s sent) matches(f span.Filter) bool {
 	span := s.span()
 	start, end := uint64(span.StartTimestamp()), uint64(span.EndTimestamp())
 	duration := time.Duration(max(start, end) - start)
@@ -299,36 +301,36 @@ func (s sent) matches(f Filter) bool {
 }
 
 func (m *model) checkSearch(t *rapid.T, tenant string) {
-	f := Filter{drawWindow(t), pick(t, "", "cart", "unknown_service"), pick(t, "", "", "GET"), pick[time.Duration](t, 0, 0, 1000),
-		pick[time.Duration](t, 0, 0, 10), pick(t, nil, nil, map[string]string{"x": "1"}, map[string]string{"error": "true"}), nil}
-	newest := map[ID]uint64{}
+	f := span.Filter{Window: drawWindow(t), Service: pick(t, "", "cart", "unknown_service"), Operation: pick(t, "", "", "GET"), MinDuration: pick[time.Duration](t, 0, 0, 1000),
+		MaxDuration: pick[time.Duration](t, 0, 0, 10), Tags: pick(t, nil, nil, map[string]string{"x": "1"}, map[string]string{"error": "true"}), MoreTags: nil}
+	newest := map[span.ID]uint64{}
 	for _, s := range m.visible(tenant) {
-		if id := ID(s.span().TraceID()); s.matches(f) {
+		if id := span.ID(s.span().TraceID()); s.matches(f) {
 			newest[id] = max(newest[id], uint64(s.span().StartTimestamp()))
 		}
 	}
-	want := slices.SortedFunc(maps.Keys(newest), func(a, b ID) int { return cmp.Or(cmp.Compare(newest[b], newest[a]), cmp.Compare(a[15], b[15])) })
+	want := slices.SortedFunc(maps.Keys(newest), func(a, b span.ID) int { return cmp.Or(cmp.Compare(newest[b], newest[a]), cmp.Compare(a[15], b[15])) })
 	limit := pick(t, 1, 2, 5, 20)
-	found, err := Search(m.ctx, m.store.Scanner(tenant), f, limit)
+	found, err := query.Search(m.ctx, m.store.Scanner(tenant), f, limit)
 	require.NoError(t, err)
 	require.Len(t, found, min(limit, len(want)))
 	for i, trace := range found {
 		require.Equal(t, want[i], trace.ID)
-		require.Equal(t, m.trace(tenant, trace.ID, AllTime), spansOf(t, trace))
+		require.Equal(t, m.trace(tenant, trace.ID, span.AllTime), spansOf(t, trace))
 	}
 }
 
 func (m *model) checkNames(t *rapid.T, tenant string) {
-	wantServices, wantOperations := map[string]bool{}, map[Operation]bool{}
+	wantServices, wantOperations := map[string]bool{}, map[query.Operation]bool{}
 	for _, s := range m.visible(tenant) {
 		if wantServices[s.service()] = true; s.service() == "cart" {
-			wantOperations[Operation{s.span().Name(), map[ptrace.SpanKind]string{2: "server"}[s.span().Kind()]}] = true
+			wantOperations[query.Operation{Name: s.span().Name(), Kind: map[ptrace.SpanKind]string{2: "server"}[s.span().Kind()]}] = true
 		}
 	}
-	gotServices, err := Services(m.ctx, m.store.Scanner(tenant), AllTime)
+	gotServices, err := query.Services(m.ctx, m.store.Scanner(tenant), span.AllTime)
 	require.NoError(t, err)
 	require.Equal(t, fmt.Sprint(slices.Sorted(maps.Keys(wantServices))), fmt.Sprint(gotServices))
-	gotOperations, err := Operations(m.ctx, m.store.Scanner(tenant), "cart", AllTime)
+	gotOperations, err := query.Operations(m.ctx, m.store.Scanner(tenant), "cart", span.AllTime)
 	require.NoError(t, err)
 	require.ElementsMatch(t, slices.Collect(maps.Keys(wantOperations)), gotOperations)
 	m.checkNamesInAWindow(t, tenant)
@@ -337,16 +339,16 @@ func (m *model) checkNames(t *rapid.T, tenant string) {
 // A list has every name of its window, and no other.
 func (m *model) checkNamesInAWindow(t *rapid.T, tenant string) {
 	w := drawWindow(t)
-	services, err := Services(m.ctx, m.store.Scanner(tenant), w)
+	services, err := query.Services(m.ctx, m.store.Scanner(tenant), w)
 	require.NoError(t, err)
-	operations, err := Operations(m.ctx, m.store.Scanner(tenant), "cart", w)
+	operations, err := query.Operations(m.ctx, m.store.Scanner(tenant), "cart", w)
 	require.NoError(t, err)
 	var wantServices []string
-	var wantOperations []Operation
+	var wantOperations []query.Operation
 	for _, s := range m.visible(tenant) {
 		start := uint64(s.span().StartTimestamp())
-		op := Operation{s.span().Name(), map[ptrace.SpanKind]string{2: "server"}[s.span().Kind()]}
-		if w.has(start) {
+		op := query.Operation{Name: s.span().Name(), Kind: map[ptrace.SpanKind]string{2: "server"}[s.span().Kind()]}
+		if w.Has(start) {
 			require.Contains(t, services, s.service())
 			require.True(t, s.service() != "cart" || slices.Contains(operations, op), op)
 			wantServices = append(wantServices, s.service())
@@ -360,7 +362,7 @@ func (m *model) checkNamesInAWindow(t *rapid.T, tenant string) {
 func TestAgainstModel(t *testing.T) {
 	ctx, sig := t.Context(), New(signaltest.Hasher)
 	rapid.Check(t, func(t *rapid.T) {
-		m := &model{ctx: ctx, store: signaltest.New(pick[signal.Signal](t, sig, traces{hasher: signaltest.Hasher, flushBytes: 2 << 10}), drawCuts(t))}
+		m := &model{ctx: ctx, store: signaltest.New(pick[signal.Signal](t, sig, sized(0, 2<<10)), drawCuts(t))}
 		t.Repeat(map[string]func(*rapid.T){
 			"write": m.write, "write more": m.write, "flush": m.flush, "merge": m.merge,
 			"trim":    func(*rapid.T) { m.store.Trim() },

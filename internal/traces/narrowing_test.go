@@ -11,22 +11,27 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/signal/signaltest"
+	"pail/internal/traces/block"
+	"pail/internal/traces/proto"
+	"pail/internal/traces/query"
+	"pail/internal/traces/scan"
+	"pail/internal/traces/span"
 )
 
 func TestSearchesByDurationAndRareTagMissNoRowGroup(t *testing.T) {
 	const spans = 400
-	s := signaltest.New(traces{signaltest.Hasher, defaultRecentBytes, 8 * minGroupBytes}, nil)
+	s := signaltest.New(sized(scan.DefaultRecentBytes, 8*block.MinGroupBytes), nil)
 	seconds := rand.New(rand.NewPCG(1, 2)).Perm(spans)
 	for n := range spans {
-		start := epoch + uint64(n)*nanosPerMilli
-		end := appendNumber(nil, spanEnd, protowire.Fixed64Type, start+uint64(seconds[n])*1e9)
-		commitSpans(t, s, spanOf(n+1, 1, startAt(start), end, textPair(spanAttributes, "n", fmt.Sprint(n)), textPair(spanAttributes, "filler", noise(n, 200<<10))))
+		start := epoch + uint64(n)*span.NanosPerMilli
+		end := proto.AppendNumber(nil, proto.SpanEnd, protowire.Fixed64Type, start+uint64(seconds[n])*1e9)
+		commitSpans(t, s, spanOf(n+1, 1, startAt(start), end, textPair(proto.SpanAttributes, "n", fmt.Sprint(n)), textPair(proto.SpanAttributes, "filler", noise(n, 200<<10))))
 	}
 	flushAll(t, s)
-	finds := func(query string, keep func(n int) bool) (want []ID) {
-		matches, err := MatchTraces(t.Context(), s.Scanner("a"), parsed(t, query), AllTime, spans, 1)
+	finds := func(asked string, keep func(n int) bool) (want []span.ID) {
+		matches, err := query.MatchTraces(t.Context(), s.Scanner("a"), parsed(t, asked), span.AllTime, spans, 1)
 		require.NoError(t, err)
-		var got []ID
+		var got []span.ID
 		for _, m := range matches {
 			got = append(got, m.ID)
 		}
@@ -35,7 +40,7 @@ func TestSearchesByDurationAndRareTagMissNoRowGroup(t *testing.T) {
 				want = append(want, idOf(n+1))
 			}
 		}
-		require.Equal(t, want, got, query)
+		require.Equal(t, want, got, asked)
 		return want
 	}
 	for range 2 {
@@ -47,11 +52,11 @@ func TestSearchesByDurationAndRareTagMissNoRowGroup(t *testing.T) {
 		finds(`{ duration >= 0s && span.n = "7" }`, func(n int) bool { return n == 7 })
 		bytesRead(s)
 		longest := finds(`{ duration = 399s }`, func(n int) bool { return seconds[n] == 399 })
-		found, err := Search(t.Context(), s.Scanner("a"), Filter{Window: AllTime, MinDuration: 399 * time.Second}, 20)
+		found, err := query.Search(t.Context(), s.Scanner("a"), span.Filter{Window: span.AllTime, MinDuration: 399 * time.Second}, 20)
 		require.NoError(t, err)
 		require.Len(t, found, 1)
 		require.Equal(t, longest[0], found[0].ID)
-		require.Less(t, bytesRead(s), int64(5*minGroupBytes))
+		require.Less(t, bytesRead(s), int64(5*block.MinGroupBytes))
 
 		require.Greater(t, len(mergeAll(t, s, keepAll).Groups), 50)
 		require.NoError(t, s.Restart(t.Context(), keys.Cuts{1 << 63}, false))

@@ -9,6 +9,8 @@ import (
 
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
+	"pail/internal/traces/chunk"
+	"pail/internal/traces/span"
 )
 
 func TestASelectorSeesAResourceUnderTheNamesOfLogsAndMetrics(t *testing.T) {
@@ -29,19 +31,19 @@ func TestASelectorSeesAResourceUnderTheNamesOfLogsAndMetrics(t *testing.T) {
 		sent := ptrace.NewTraces()
 		resource := sent.ResourceSpans().AppendEmpty()
 		require.NoError(t, resource.Resource().Attributes().FromRaw(c.resource))
-		span := resource.ScopeSpans().AppendEmpty().Spans().AppendEmpty()
-		span.SetTraceID([16]byte{1})
-		span.SetSpanID([8]byte{1})
-		span.SetStartTimestamp(1.7e18)
-		span.Attributes().PutStr("of_span", "yes")
+		one := resource.ScopeSpans().AppendEmpty().Spans().AppendEmpty()
+		one.SetTraceID([16]byte{1})
+		one.SetSpanID([8]byte{1})
+		one.SetStartTimestamp(1.7e18)
+		one.Attributes().PutStr("of_span", "yes")
 		body, err := new(ptrace.ProtoMarshaler).MarshalTraces(sent)
 		require.NoError(t, err)
 		w, err := DecodeOTLP(signal.Source{Tenant: "acme", Hasher: signaltest.Hasher}, body)
 		require.NoError(t, err)
 		found := map[string]string{}
-		require.NoError(t, new(chunk).eachSpan(w.Chunks[0].Data, func(s *Span) {
+		require.NoError(t, new(chunk.Reader).EachSpan(w.Chunks[0].Data, func(s *span.Span) {
 			for name := range c.labels {
-				found[name] = s.label(name)
+				found[name] = s.Label(name)
 			}
 		}))
 		assert.Equal(t, c.labels, found)

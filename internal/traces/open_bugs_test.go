@@ -8,6 +8,9 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"pail/internal/base/keys"
+	"pail/internal/traces/proto"
+	"pail/internal/traces/query"
+	"pail/internal/traces/span"
 	"pail/lab/known"
 )
 
@@ -20,10 +23,10 @@ func TestBugAHugeTraceCanBeReadWhileManyOfItsSpansArrive(t *testing.T) {
 		commitSpans(t, s, repeated(1, 30_000, func(i int) []byte { return numbered(1, 2*i+odd) }))
 	}
 	send(0)
-	surveys, err := FindSurveys(t.Context(), s.Scanner("a"), keys.All, []ID{idOf(1)}, AllTime)
+	surveys, err := query.FindSurveys(t.Context(), s.Scanner("a"), keys.All, []span.ID{idOf(1)}, span.AllTime)
 	require.NoError(t, err)
 	send(1)
-	commitSpans(t, s, repeated(1, 30_000, func(i int) []byte { return numbered(1, 2*i, nest(spanName, []byte("late"))) }))
+	commitSpans(t, s, repeated(1, 30_000, func(i int) []byte { return numbered(1, 2*i, nest(proto.SpanName, []byte("late"))) }))
 	_, err = spansOfSurvey(t, s, surveys[0])
 	require.NoError(t, err)
 }
@@ -36,9 +39,9 @@ func TestBugASpanWithoutAStatusComesBackWithoutOne(t *testing.T) {
 	commitSpans(t, s, numbered(1, 1))
 	spans := findSpans(t, s, 1)
 	require.Len(t, spans, 1)
-	found := (&Trace{Spans: spans}).OTLP()
+	found := (&span.Trace{Spans: spans}).OTLP()
 	for _, field := range []protowire.Number{1, 2, 2} { // down to the span
-		found = slices.Collect(each(found, field))[0]
+		found = slices.Collect(proto.Each(found, field))[0]
 	}
-	require.Empty(t, slices.Collect(each(found, spanStatus)))
+	require.Empty(t, slices.Collect(proto.Each(found, proto.SpanStatus)))
 }

@@ -1,7 +1,6 @@
 package traces
 
 import (
-	"maps"
 	"math/rand/v2"
 	"testing"
 
@@ -9,44 +8,20 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/signal/signaltest"
+	"pail/internal/traces/proto"
+	"pail/internal/traces/protocol"
+	"pail/internal/traces/query"
+	"pail/internal/traces/scan"
+	"pail/internal/traces/span"
 )
 
-func TestASketchGivesExactlyItsSetOrSaysThatItCannot(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 2000 {
-		width := 1 << random.IntN(9)
-		s := newSketch(512)
-		set := map[uint64]bool{}
-		for range random.IntN(300) {
-			hash := random.Uint64()
-			set[hash] = true
-			s.toggle(hash)
-		}
-		now := maps.Clone(set)
-		added := random.IntN(4 * width)
-		for range added {
-			now[random.Uint64()] = true
-		}
-		lost := random.IntN(4) == 0
-		if lost {
-			s.toggle(random.Uint64())
-		}
-		if s.withWidth(width).sieve(now) {
-			require.False(t, lost)
-			require.Equal(t, set, now)
-		} else {
-			require.True(t, lost || added > max(1, width/16), "%d added to a width of %d", added, width)
-		}
-	}
-}
-
-func spansOfSurvey(t *testing.T, s *signaltest.Store, survey Survey) (spans []OutlinedSpan, err error) {
+func spansOfSurvey(t *testing.T, s *signaltest.Store, survey query.Survey) (spans []protocol.OutlinedSpan, err error) {
 	for _, section := range survey.Sections {
 		outline, err := section.Outline(t.Context(), s.Scanner("a"), keys.All, survey.ID)
 		if err != nil {
 			return nil, err
 		}
-		require.LessOrEqual(t, len(outline.Spans), sectionSpans)
+		require.LessOrEqual(t, len(outline.Spans), scan.SectionSpans)
 		spans = append(spans, outline.Spans...)
 	}
 	return spans, nil
@@ -59,10 +34,10 @@ func TestTheSectionsOfASurveyAreTheOutlineOfItsSnapshot(t *testing.T) {
 	send := func(trace, count int, name string) {
 		commitSpans(t, s, repeated(0, count, func(int) []byte {
 			n := random.IntN(400_000)
-			return numbered(trace, 1+n/3, startAt(epoch+uint64(n%7)), nest(spanName, []byte(name)), textPair(spanAttributes, "k", "abc"[n%3:]))
+			return numbered(trace, 1+n/3, startAt(epoch+uint64(n%7)), nest(proto.SpanName, []byte(name)), textPair(proto.SpanAttributes, "k", "abc"[n%3:]))
 		}))
 	}
-	ids := []ID{idOf(1), idOf(2), idOf(3), idOf(4)}
+	ids := []span.ID{idOf(1), idOf(2), idOf(3), idOf(4)}
 	for round := range 2 {
 		for trace, count := range []int{3, 90_000, 20_000} {
 			send(trace+1, count, "first")
@@ -71,12 +46,12 @@ func TestTheSectionsOfASurveyAreTheOutlineOfItsSnapshot(t *testing.T) {
 			require.NoError(t, s.Flush(t.Context()))
 		}
 	}
-	want, err := FindOutlines(t.Context(), s.Scanner("a"), keys.All, ids, AllTime)
+	want, err := query.FindOutlines(t.Context(), s.Scanner("a"), keys.All, ids, span.AllTime)
 	require.NoError(t, err)
-	surveys, err := FindSurveys(t.Context(), s.Scanner("a"), keys.All, ids, AllTime)
+	surveys, err := query.FindSurveys(t.Context(), s.Scanner("a"), keys.All, ids, span.AllTime)
 	require.NoError(t, err)
 	require.Len(t, surveys, 3)
-	require.Greater(t, len(surveys[1].Sections), sectionsAtOnce)
+	require.Greater(t, len(surveys[1].Sections), scan.SectionsAtOnce)
 
 	for i, survey := range surveys {
 		send(i+1, 5000, "late")
@@ -86,5 +61,5 @@ func TestTheSectionsOfASurveyAreTheOutlineOfItsSnapshot(t *testing.T) {
 	}
 	send(3, 40_000, "later")
 	_, err = spansOfSurvey(t, s, surveys[2])
-	require.ErrorIs(t, err, errTraceChanged)
+	require.ErrorIs(t, err, query.ErrTraceChanged)
 }

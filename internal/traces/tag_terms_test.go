@@ -13,10 +13,15 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/columns"
 	"pail/internal/signal/signaltest"
+	"pail/internal/traces/block"
+	"pail/internal/traces/proto"
+	"pail/internal/traces/query"
+	"pail/internal/traces/scan"
+	"pail/internal/traces/span"
 )
 
-func searchByTag(t *testing.T, s *signaltest.Store, tenant, key, text string) (ids []ID) {
-	found, err := Search(t.Context(), s.Scanner(tenant), Filter{Window: AllTime, Tags: map[string]string{key: text}}, 100)
+func searchByTag(t *testing.T, s *signaltest.Store, tenant, key, text string) (ids []span.ID) {
+	found, err := query.Search(t.Context(), s.Scanner(tenant), span.Filter{Window: span.AllTime, Tags: map[string]string{key: text}}, 100)
 	require.NoError(t, err)
 	for _, trace := range found {
 		ids = append(ids, trace.ID)
@@ -25,11 +30,11 @@ func searchByTag(t *testing.T, s *signaltest.Store, tenant, key, text string) (i
 }
 
 func attributeOfValue(key string, anyValue []byte) []byte {
-	return nest(spanAttributes, nest(pairKey, []byte(key)), nest(pairValue, anyValue))
+	return nest(proto.SpanAttributes, nest(proto.PairKey, []byte(key)), nest(proto.PairValue, anyValue))
 }
 
 func double(f float64) []byte {
-	return protowire.AppendFixed64(protowire.AppendTag(nil, valueDouble, protowire.Fixed64Type), math.Float64bits(f))
+	return protowire.AppendFixed64(protowire.AppendTag(nil, proto.ValueDouble, protowire.Fixed64Type), math.Float64bits(f))
 }
 
 func varint(kind protowire.Number, n int64) []byte {
@@ -38,35 +43,35 @@ func varint(kind protowire.Number, n int64) []byte {
 
 func TestTheSieveOfTagsPassesEverySpellingThatMatches(t *testing.T) {
 	const id = "0b7e3c5a-1f2d-4e6b-8a9c-d0e1f2a3b4c5"
-	span := spanOf(1, 1, varint(spanKind, 2), nest(spanTraceState, []byte("a=b")),
-		nest(spanStatus, nest(statusMessage, []byte("boom")), varint(statusCode, statusError)),
-		nest(spanEvents, nest(eventName, []byte("retry")), textPair(eventAttributes, "attempt", "2")),
-		textPair(spanAttributes, "text", "7"), textPair(spanAttributes, "text", "again"), textPair(spanAttributes, "uuid", id),
-		attributeOfValue("int", varint(valueInt, math.MinInt64)), attributeOfValue("bool", varint(valueBool, 0)),
+	one := spanOf(1, 1, varint(proto.SpanKind, 2), nest(proto.SpanTraceState, []byte("a=b")),
+		nest(proto.SpanStatus, nest(proto.StatusMessage, []byte("boom")), varint(proto.StatusCode, span.StatusError)),
+		nest(proto.SpanEvents, nest(proto.EventName, []byte("retry")), textPair(proto.EventAttributes, "attempt", "2")),
+		textPair(proto.SpanAttributes, "text", "7"), textPair(proto.SpanAttributes, "text", "again"), textPair(proto.SpanAttributes, "uuid", id),
+		attributeOfValue("int", varint(proto.ValueInt, math.MinInt64)), attributeOfValue("bool", varint(proto.ValueBool, 0)),
 		attributeOfValue("double", double(1500)), attributeOfValue("zero", double(math.Copysign(0, -1))),
 		attributeOfValue("nan", double(math.NaN())), attributeOfValue("inf", double(math.Inf(1))), attributeOfValue("none", nil),
-		attributeOfValue("bytes", nest(valueBytes, []byte("abc"))), attributeOfValue("array", nest(valueArray, nest(listValues, varint(valueInt, 1)))))
-	scope := nest(headField, nest(scopeName, []byte("library")), nest(scopeVersion, []byte("v1")), textPair(scopeAttributes, "scoped", "yes"))
+		attributeOfValue("bytes", nest(proto.ValueBytes, []byte("abc"))), attributeOfValue("array", nest(proto.ValueArray, nest(proto.ListValues, varint(proto.ValueInt, 1)))))
+	scope := nest(proto.HeadField, nest(proto.ScopeName, []byte("library")), nest(proto.ScopeVersion, []byte("v1")), textPair(proto.ScopeAttributes, "scoped", "yes"))
 	s := newStore()
 	for _, tenant := range []string{"a", "b"} { // which share a row group, a resource and a scope
 		src := source
 		src.Tenant = tenant
-		w, err := DecodeOTLP(src, resourceOf("host", "h1", nest(listField, scope, span)))
+		w, err := DecodeOTLP(src, resourceOf("host", "h1", nest(proto.ListField, scope, one)))
 		require.NoError(t, err)
 		_, err = s.Commit(w)
 		require.NoError(t, err)
 	}
 	flushAll(t, s)
 	require.Len(t, mergeAll(t, s, keepAll).Groups, 1)
-	for _, tag := range []WantedTag{
-		{"text", "7"}, {"text", "again"}, {"uuid", id}, {"int", "-9223372036854775808"}, {"bool", "false"},
-		{"double", "1500"}, {"double", "1.5e3"}, {"zero", "0"}, {"zero", "-0.0"}, {"nan", "NaN"}, {"inf", "+Inf"},
-		{"none", ""}, {"bytes", "YWJj"}, {"array", "[1]"}, {"host", "h1"}, {"scoped", "yes"},
-		{"otel.scope.name", "library"}, {"otel.scope.version", "v1"}, {"span.kind", "server"}, {"error", "true"},
-		{"otel.status_code", "ERROR"}, {"otel.status_description", "boom"}, {"w3c.tracestate", "a=b"}, {"event", "retry"}, {"attempt", "2"},
+	for _, tag := range []span.WantedTag{
+		{Key: "text", Text: "7"}, {Key: "text", Text: "again"}, {Key: "uuid", Text: id}, {Key: "int", Text: "-9223372036854775808"}, {Key: "bool", Text: "false"},
+		{Key: "double", Text: "1500"}, {Key: "double", Text: "1.5e3"}, {Key: "zero", Text: "0"}, {Key: "zero", Text: "-0.0"}, {Key: "nan", Text: "NaN"}, {Key: "inf", Text: "+Inf"},
+		{Key: "none", Text: ""}, {Key: "bytes", Text: "YWJj"}, {Key: "array", Text: "[1]"}, {Key: "host", Text: "h1"}, {Key: "scoped", Text: "yes"},
+		{Key: "otel.scope.name", Text: "library"}, {Key: "otel.scope.version", Text: "v1"}, {Key: "span.kind", Text: "server"}, {Key: "error", Text: "true"},
+		{Key: "otel.status_code", Text: "ERROR"}, {Key: "otel.status_description", Text: "boom"}, {Key: "w3c.tracestate", Text: "a=b"}, {Key: "event", Text: "retry"}, {Key: "attempt", Text: "2"},
 	} {
 		for _, tenant := range []string{"a", "b"} {
-			require.Equal(t, []ID{idOf(1)}, searchByTag(t, s, tenant, tag.Key, tag.Text), tag)
+			require.Equal(t, []span.ID{idOf(1)}, searchByTag(t, s, tenant, tag.Key, tag.Text), tag)
 		}
 	}
 }
@@ -92,7 +97,7 @@ func TestASearchByTagReadsOnlyTheRowGroupsThatHaveIt(t *testing.T) {
 		require.Empty(t, searchByTag(t, s, "b", "all", "0"))
 		require.Empty(t, searchByTag(t, s, "b", "host", "elsewhere"))
 		require.Zero(t, bytesRead(s))
-		require.Equal(t, []ID{idOf(77)}, searchByTag(t, s, "b", "all", "77"))
+		require.Equal(t, []span.ID{idOf(77)}, searchByTag(t, s, "b", "all", "77"))
 		costs = append(costs, bytesRead(s))
 	}
 	require.Less(t, slices.Max(costs), costs[0]*5/4, "the cost follows what is selected, and not the store")
@@ -116,15 +121,15 @@ func TestRowGroupsWithoutASieveAreSearchedThroughEveryMerge(t *testing.T) {
 			require.Equal(t, flush+1, mergeAll(t, s, keepAll).Copied)
 		}
 		for n := 1; n <= (flush+1)*flushSpans; n += flushSpans/2 - 1 {
-			require.Equal(t, []ID{idOf(n)}, searchByTag(t, s, "b", "all", fmt.Sprint(n)))
+			require.Equal(t, []span.ID{idOf(n)}, searchByTag(t, s, "b", "all", fmt.Sprint(n)))
 		}
 	}
 }
 
 func TestARowGroupWithTooManyTermsIsSearched(t *testing.T) {
-	const terms = minGroupBytes/groupBytesPerTerm + 10
-	s := signaltest.New(traces{signaltest.Hasher, defaultRecentBytes, 8 * minGroupBytes}, nil)
-	commitSpans(t, s, spanOf(1, 1, repeated(0, terms, func(n int) []byte { return textPair(spanAttributes, "k", fmt.Sprint(n)) })))
+	const terms = block.MinGroupBytes/block.GroupBytesPerTerm + 10
+	s := signaltest.New(sized(scan.DefaultRecentBytes, 8*block.MinGroupBytes), nil)
+	commitSpans(t, s, spanOf(1, 1, repeated(0, terms, func(n int) []byte { return textPair(proto.SpanAttributes, "k", fmt.Sprint(n)) })))
 	flushAll(t, s)
 	f, err := new(columns.SieveWalker).Of(t.Context(), mergeAll(t, s, keepAll).File, 0)
 	require.NoError(t, err)
@@ -134,10 +139,10 @@ func TestARowGroupWithTooManyTermsIsSearched(t *testing.T) {
 
 func TestVerifyFindsATagThatTheSieveLacks(t *testing.T) {
 	s := newStore()
-	commitSpans(t, s, spanOf(1, 1, textPair(spanAttributes, "k", "v")))
+	commitSpans(t, s, spanOf(1, 1, textPair(proto.SpanAttributes, "k", "v")))
 	flushAll(t, s)
 	stored := s.Blocks()[0].(*signaltest.Block)
-	b, err := openBlock(t.Context(), stored)
+	b, err := block.Open(t.Context(), stored)
 	require.NoError(t, err)
 	sieve, err := new(columns.SieveWalker).Of(t.Context(), b.File, 0)
 	require.NoError(t, err)
@@ -155,6 +160,6 @@ func TestATenantReadsLittleOfItsNeighboursSpans(t *testing.T) {
 	mergeAll(t, s, keepAll)
 	s.Blocks()[0].(*signaltest.Block).Forget()
 	bytesRead(s)
-	require.Equal(t, []ID{idOf(2)}, searchByTag(t, s, "b", "all", "2"))
+	require.Equal(t, []span.ID{idOf(2)}, searchByTag(t, s, "b", "all", "2"))
 	require.Less(t, bytesRead(s), s.Blocks()[0].Size()/3)
 }

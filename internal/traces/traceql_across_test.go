@@ -10,6 +10,9 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
+	"pail/internal/traces/proto"
+	"pail/internal/traces/query"
+	"pail/internal/traces/span"
 )
 
 // weighing adds up the bytes of a scanner's replies.
@@ -40,8 +43,8 @@ func inTwoTenants(t *testing.T, spans ...[]byte) (both signal.Scanner, replied *
 }
 
 func TestASpanThatTwoTenantsHaveIsOneSpanOfItsTrace(t *testing.T) {
-	both, _ := inTwoTenants(t, spanOf(1, 1), spanOf(1, 1, textPair(spanAttributes, "try", "2")), spanOf(2, 1))
-	found, err := MatchTraces(t.Context(), both, parsed(t, "{} | count() = 2"), AllTime, 20, 3)
+	both, _ := inTwoTenants(t, spanOf(1, 1), spanOf(1, 1, textPair(proto.SpanAttributes, "try", "2")), spanOf(2, 1))
+	found, err := query.MatchTraces(t.Context(), both, parsed(t, "{} | count() = 2"), span.AllTime, 20, 3)
 	require.NoError(t, err)
 	require.Len(t, found, 1)
 	require.Equal(t, idOf(1), found[0].ID)
@@ -51,8 +54,8 @@ func TestASearchAcrossTenantsListsOnlyAboutAsManyTracesAsItNeeds(t *testing.T) {
 	const all, needed = 50_000, 2500
 	both, replied := inTwoTenants(t, repeated(1, all, func(i int) []byte { return spanOf(i, 1, startAt(epoch-uint64(i))) }),
 		spanOf(needed, 2, startAt(epoch-needed)))
-	found, err := MatchTraces(t.Context(), both, parsed(t, "{} | count() = 2"), AllTime, 1, 3)
+	found, err := query.MatchTraces(t.Context(), both, parsed(t, "{} | count() = 2"), span.AllTime, 1, 3)
 	require.NoError(t, err)
 	require.Equal(t, idOf(needed), found[0].ID)
-	require.Less(t, replied.Load(), int64(2*all*len(ID{})))
+	require.Less(t, replied.Load(), int64(2*all*len(span.ID{})))
 }

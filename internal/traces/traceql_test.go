@@ -20,6 +20,11 @@ import (
 	"pail/internal/sched/regex"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
+	"pail/internal/traces/proto"
+	"pail/internal/traces/protocol"
+	"pail/internal/traces/query"
+	"pail/internal/traces/scan"
+	"pail/internal/traces/span"
 	"pail/internal/traces/traceql"
 )
 
@@ -39,7 +44,7 @@ type trial struct {
 	traces int
 	all    []sent
 	known  map[string]bool
-	byID   map[ID][]sent
+	byID   map[span.ID][]sent
 	// isShared says that tenant "c" has some of those spans in its place.
 	isShared bool
 }
@@ -68,7 +73,7 @@ func (r *trial) write() {
 			}
 		}
 		spans = append(spans, s)
-		if id := ID(s.span().TraceID()); tenant == "a" && !r.known[s.String()] {
+		if id := span.ID(s.span().TraceID()); tenant == "a" && !r.known[s.String()] {
 			r.known[s.String()] = true
 			r.all, r.byID[id] = append(r.all, s), append(r.byID[id], s)
 		}
@@ -109,28 +114,28 @@ func describeSets(sets [][]string) string {
 	return strings.Join(texts, " ")
 }
 
-func (r *trial) checkSearch(q naiveStage, w Window) (traces int) {
-	newest, described := map[ID]uint64{}, map[ID]string{}
+func (r *trial) checkSearch(q naiveStage, w span.Window) (traces int) {
+	newest, described := map[span.ID]uint64{}, map[span.ID]string{}
 	for id, trace := range r.byID {
 		var sets [][]string
 		for i, set := range q.apply(trace, trace) {
 			sets = append(sets, nil)
 			for _, s := range set {
-				if sets[i] = append(sets[i], fmt.Sprint(s.span().SpanID()[7], s.start(), s.span().Name())); w.has(s.start()) {
+				if sets[i] = append(sets[i], fmt.Sprint(s.span().SpanID()[7], s.start(), s.span().Name())); w.Has(s.start()) {
 					newest[id] = max(newest[id], s.start())
 				}
 			}
 		}
-		failed := where(trace, func(s sent) bool { return s.span().Status().Code() == statusError })
+		failed := where(trace, func(s sent) bool { return s.span().Status().Code() == span.StatusError })
 		described[id] = fmt.Sprintln(id, len(trace), len(failed), describeSets(sets))
 	}
-	ids := slices.SortedFunc(maps.Keys(newest), func(a, b ID) int { return cmp.Or(cmp.Compare(newest[b], newest[a]), cmp.Compare(a[15], b[15])) })
+	ids := slices.SortedFunc(maps.Keys(newest), func(a, b span.ID) int { return cmp.Or(cmp.Compare(newest[b], newest[a]), cmp.Compare(a[15], b[15])) })
 	limit := oneOf(r.dice, 1, 3, 100)
 	var want, got []string
 	for _, id := range ids[:min(limit, len(ids))] {
 		want = append(want, described[id])
 	}
-	found, err := MatchTraces(r.Context(), r.scanner(), parsed(r, q.text), w, limit, math.MaxInt)
+	found, err := query.MatchTraces(r.Context(), r.scanner(), parsed(r, q.text), w, limit, math.MaxInt)
 	require.NoError(r, err, q.text)
 	for _, m := range found {
 		sets, spans, failed := make([][]string, len(m.Spansets)), 0, 0
@@ -149,13 +154,13 @@ func (r *trial) checkSearch(q naiveStage, w Window) (traces int) {
 	return len(got)
 }
 
-func (r *trial) checkMetric(q naiveStage, w Window) {
+func (r *trial) checkMetric(q naiveStage, w span.Window) {
 	const step = uint64(time.Minute)
 	function, of := r.function(r.attribute())
 	by := r.groupField()
 	values := map[string][]any{}
 	for _, trace := range r.byID {
-		for _, s := range where(q.spans(trace, trace), func(s sent) bool { return w.has(s.start()) }) {
+		for _, s := range where(q.spans(trace, trace), func(s sent) bool { return w.Has(s.start()) }) {
 			point := fmt.Sprintf("%v at %d", by.value(s, trace), (s.start()+step-1)/step*step)
 			values[point] = append(values[point], of.value(s, trace))
 		}
@@ -167,7 +172,7 @@ func (r *trial) checkMetric(q naiveStage, w Window) {
 		}
 	}
 	text := fmt.Sprintf("%s | %s_over_time(%s) by (%s)", q.text, function, of.text, by.text)
-	series, err := Measure(r.Context(), r.scanner(), parsed(r, text), w, traceql.Grid{First: epoch, Step: step, Points: 5})
+	series, err := query.Measure(r.Context(), r.scanner(), parsed(r, text), w, traceql.Grid{First: epoch, Step: step, Points: 5})
 	require.NoError(r, err, text)
 	for _, s := range series {
 		for _, p := range slices.DeleteFunc(s.Points, func(p traceql.Point) bool { return p.Value == 0 }) {
@@ -181,15 +186,15 @@ func TestTraceQLAgainstANaiveEvaluator(t *testing.T) {
 	asked, answered := 0, 0
 	for seed := range *naiveSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			r := &trial{T: t, dice: dice{rand.New(rand.NewPCG(seed, 0))}, known: map[string]bool{}, byID: map[ID][]sent{}}
+			r := &trial{T: t, dice: dice{rand.New(rand.NewPCG(seed, 0))}, known: map[string]bool{}, byID: map[span.ID][]sent{}}
 			r.traces = oneOf(r.dice, 1, 2, 2, 3, 3, 5, 8, 50)
-			r.store = signaltest.New(oneOf[signal.Signal](r.dice, New(signaltest.Hasher), traces{hasher: signaltest.Hasher, flushBytes: 2 << 10}), r.cuts())
+			r.store = signaltest.New(oneOf[signal.Signal](r.dice, New(signaltest.Hasher), sized(0, 2<<10)), r.cuts())
 			for range 6 {
 				r.write()
 				r.compact()
 				for range 10 {
 					a, b := r.time(), r.time()
-					q, w := r.query(r.IntN(4)), oneOf(r.dice, Window{0, epoch + uint64(4*time.Minute)}, Window{min(a, b), max(a, b)})
+					q, w := r.query(r.IntN(4)), oneOf(r.dice, span.Window{Start: 0, End: epoch + uint64(4*time.Minute)}, span.Window{Start: min(a, b), End: max(a, b)})
 					asked++
 					answered += min(r.checkSearch(q, w), 1)
 					r.checkMetric(q, w)
@@ -208,10 +213,10 @@ func wideStore(t testing.TB, minutes, tracesInEach, noiseBytes int) *signaltest.
 		var spans [][]byte
 		for n := range 10 * tracesInEach {
 			_, _ = random.Read(noise) // it cannot fail
-			spans = append(spans, spanOf(1+minute*tracesInEach+n/10, byte(1+n%10), nest(spanParent, []byte{7: byte(n % 10)}),
-				startAt(epoch+uint64(minute)*uint64(time.Minute)+uint64(n)*1e5), nest(spanName, fmt.Append(nil, "step ", n%10)),
-				textPair(spanAttributes, "minute", fmt.Sprint("m", minute)),
-				textPair(spanAttributes, "noise", hex.EncodeToString(noise))))
+			spans = append(spans, spanOf(1+minute*tracesInEach+n/10, byte(1+n%10), nest(proto.SpanParent, []byte{7: byte(n % 10)}),
+				startAt(epoch+uint64(minute)*uint64(time.Minute)+uint64(n)*1e5), nest(proto.SpanName, fmt.Append(nil, "step ", n%10)),
+				textPair(proto.SpanAttributes, "minute", fmt.Sprint("m", minute)),
+				textPair(proto.SpanAttributes, "noise", hex.EncodeToString(noise))))
 		}
 		commitSpans(t, store, spans...)
 		require.NoError(t, store.Flush(t.Context()))
@@ -226,7 +231,7 @@ func TestTraceQLReadsOnlyTheGroupsAndColumnsThatItNeeds(t *testing.T) {
 	const minutes, each = 4, 150
 	store := wideStore(t, minutes, each, 700)
 	bytesRead := func(selector string, want int) (read int64) {
-		series, err := Measure(t.Context(), store.Scanner("a"), parsed(t, selector+" | count_over_time()"), AllTime, onePoint)
+		series, err := query.Measure(t.Context(), store.Scanner("a"), parsed(t, selector+" | count_over_time()"), span.AllTime, onePoint)
 		require.NoError(t, err)
 		require.EqualValues(t, want, series[0].Points[0].Value, selector)
 		for _, b := range store.Blocks() {
@@ -244,7 +249,7 @@ func TestTraceQLReadsOnlyTheGroupsAndColumnsThatItNeeds(t *testing.T) {
 }
 
 // scanWithin answers a request from a store's blocks, for a query that may keep so many bytes.
-func scanWithin(t *testing.T, store *signaltest.Store, limit int64, request scanRequest) error {
+func scanWithin(t *testing.T, store *signaltest.Store, limit int64, request protocol.Request) error {
 	var held atomic.Int64
 	view := signal.View{Tenant: "a", Keys: keys.All, Borrow: func(int64) error { return nil }}
 	view.Blocks = func(_, _ int64) []signal.Block {
@@ -252,12 +257,13 @@ func scanWithin(t *testing.T, store *signaltest.Store, limit int64, request scan
 	}
 	view.Charge = func(bytes int64) error {
 		if held.Add(bytes) > limit && bytes > 0 {
-			return errAnswerTooLarge
+			return protocol.ErrAnswerTooLarge
 		}
 		return nil
 	}
-	s := scan{view: view, seed: signaltest.Hasher.Seed("a"), inFlight: newInFlight(limit / 2)}
-	reply, err := s.answerTraceQL(t.Context(), &request)
+	s, err := scan.New(view, signaltest.Hasher, nil, scan.Limits{InFlight: limit / 2})
+	require.NoError(t, err)
+	reply, err := s.Answer(t.Context(), request)
 	if err != nil {
 		require.Zero(t, len(reply), "a refused answer is not built")
 	}
@@ -266,19 +272,19 @@ func scanWithin(t *testing.T, store *signaltest.Store, limit int64, request scan
 
 func TestAnAnswerThatIsRefusedForItsSizeIsNotBuilt(t *testing.T) {
 	text := "{} | by(span:id) | by(." + strings.Repeat("x", 60_000) + ")"
-	request := scanRequest{Verb: matchVerb, Filter: Filter{Window: AllTime}, TraceQL: traceQLRequest{Text: text}}
-	require.ErrorIs(t, scanWithin(t, wideStore(t, 1, 1, 1), 500<<10, request), errAnswerTooLarge)
+	request := protocol.Request{Verb: protocol.MatchVerb, Filter: span.Filter{Window: span.AllTime}, TraceQL: protocol.TraceQLRequest{Text: text}}
+	require.ErrorIs(t, scanWithin(t, wideStore(t, 1, 1, 1), 500<<10, request), protocol.ErrAnswerTooLarge)
 }
 
 func TestTracesThatFitOnlyOneAtATimeAreEvaluatedSo(t *testing.T) {
 	store := newStore()
 	for trace := range 8 {
-		commitSpans(t, store, spanOf(1+trace, 1, nest(spanName, make([]byte, 400<<10))))
+		commitSpans(t, store, spanOf(1+trace, 1, nest(proto.SpanName, make([]byte, 400<<10))))
 	}
 	require.NoError(t, store.Flush(t.Context()))
-	request := scanRequest{Verb: matchVerb, Filter: Filter{Window: AllTime}, TraceQL: traceQLRequest{Text: "{} > {}"}}
+	request := protocol.Request{Verb: protocol.MatchVerb, Filter: span.Filter{Window: span.AllTime}, TraceQL: protocol.TraceQLRequest{Text: "{} > {}"}}
 	require.NoError(t, scanWithin(t, store, 2<<20, request))
-	require.ErrorIs(t, scanWithin(t, store, 200<<10, request), errAnswerTooLarge)
+	require.ErrorIs(t, scanWithin(t, store, 200<<10, request), protocol.ErrAnswerTooLarge)
 }
 
 func BenchmarkTraceQL(b *testing.B) {
@@ -291,9 +297,9 @@ func BenchmarkTraceQL(b *testing.B) {
 			for b.Loop() {
 				var err error
 				if q := parsed(b, text); q.Metric != nil {
-					_, err = Measure(b.Context(), store.Scanner("a"), q, AllTime, onePoint)
+					_, err = query.Measure(b.Context(), store.Scanner("a"), q, span.AllTime, onePoint)
 				} else {
-					_, err = MatchTraces(b.Context(), store.Scanner("a"), q, AllTime, 20, 3)
+					_, err = query.MatchTraces(b.Context(), store.Scanner("a"), q, span.AllTime, 20, 3)
 				}
 				require.NoError(b, err)
 			}
@@ -303,14 +309,14 @@ func BenchmarkTraceQL(b *testing.B) {
 
 func TestTraceQLSeesATraceOfTwoTenantsWhole(t *testing.T) {
 	s := newStore()
-	for tenant, span := range map[string][]byte{"a": spanOf(1, 1), "b": spanOf(1, 2, nest(spanParent, []byte{7: 1}))} {
+	for tenant, span := range map[string][]byte{"a": spanOf(1, 1), "b": spanOf(1, 2, nest(proto.SpanParent, []byte{7: 1}))} {
 		w, err := DecodeOTLP(signal.Source{Tenant: tenant, Hasher: signaltest.Hasher}, requestOf(span))
 		require.NoError(t, err)
 		_, err = s.Commit(w)
 		require.NoError(t, err)
 	}
 	both := signal.Federate([]signal.Scope{{Tenant: "a", Keys: keys.All}, {Tenant: "b", Keys: keys.All}}, s.Scanner)
-	found, err := MatchTraces(t.Context(), both, parsed(t, "{} > {}"), AllTime, 20, 3)
+	found, err := query.MatchTraces(t.Context(), both, parsed(t, "{} > {}"), span.AllTime, 20, 3)
 	require.NoError(t, err)
 	require.Len(t, found, 1)
 }

@@ -16,6 +16,13 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
+	"pail/internal/traces/block"
+	"pail/internal/traces/chunk"
+	"pail/internal/traces/proto"
+	"pail/internal/traces/protocol"
+	"pail/internal/traces/query"
+	"pail/internal/traces/scan"
+	"pail/internal/traces/span"
 )
 
 var source = signal.Source{Tenant: "a", Hasher: signaltest.Hasher}
@@ -23,10 +30,10 @@ var source = signal.Source{Tenant: "a", Hasher: signaltest.Hasher}
 func keepAll(string) int64 { return math.MinInt64 }
 
 func nest(num protowire.Number, parts ...[]byte) []byte {
-	return appendBytes(nil, num, slices.Concat(parts...))
+	return proto.AppendBytes(nil, num, slices.Concat(parts...))
 }
 
-func idOf(trace int) (id ID) {
+func idOf(trace int) (id span.ID) {
 	binary.BigEndian.PutUint64(id[8:], uint64(trace))
 	return id
 }
@@ -34,16 +41,20 @@ func idOf(trace int) (id ID) {
 // spanOf returns a span of a trace that starts at the epoch, with more fields.
 func spanOf(trace int, span byte, more ...[]byte) []byte {
 	id := idOf(trace)
-	return nest(listField, nest(spanTraceID, id[:]), nest(spanID, []byte{7: span}), startAt(epoch), slices.Concat(more...))
+	return nest(proto.ListField, nest(proto.SpanTraceID, id[:]), nest(proto.SpanID, []byte{7: span}), startAt(epoch), slices.Concat(more...))
 }
 
-func startAt(start uint64) []byte { return appendNumber(nil, spanStart, protowire.Fixed64Type, start) }
+func startAt(start uint64) []byte {
+	return proto.AppendNumber(nil, proto.SpanStart, protowire.Fixed64Type, start)
+}
 
 func textPair(num protowire.Number, key, value string) []byte {
-	return nest(num, nest(pairKey, []byte(key)), nest(pairValue, nest(valueString, []byte(value))))
+	return nest(num, nest(proto.PairKey, []byte(key)), nest(proto.PairValue, nest(proto.ValueString, []byte(value))))
 }
 
-func requestOf(spans ...[]byte) []byte { return nest(dataResources, nest(listField, spans...)) }
+func requestOf(spans ...[]byte) []byte {
+	return nest(proto.DataResources, nest(proto.ListField, spans...))
+}
 
 func commitSpans(t testing.TB, s *signaltest.Store, spans ...[]byte) signal.Ref {
 	w, err := DecodeOTLP(source, requestOf(spans...))
@@ -53,13 +64,18 @@ func commitSpans(t testing.TB, s *signaltest.Store, spans ...[]byte) signal.Ref 
 	return ref
 }
 
-func findSpans(t testing.TB, s *signaltest.Store, trace int) []Span {
-	found, err := Find(t.Context(), s.Scanner("a"), keys.All, []ID{idOf(trace)}, AllTime)
+func findSpans(t testing.TB, s *signaltest.Store, trace int) []span.Span {
+	found, err := query.Find(t.Context(), s.Scanner("a"), keys.All, []span.ID{idOf(trace)}, span.AllTime)
 	require.NoError(t, err)
 	if len(found) == 0 {
 		return nil
 	}
 	return found[0].Spans
+}
+
+// sized returns the signal with other bounds on its memory.
+func sized(recentBytes, flushBytes int64) traces {
+	return traces{block.Builder{Hasher: signaltest.Hasher, FlushBytes: flushBytes}, recentBytes}
 }
 
 func newStore() *signaltest.Store { return signaltest.New(New(signaltest.Hasher), nil) }
@@ -72,15 +88,19 @@ func TestHazard18WriteSpansTwoKeysAndOneIsInABlock(t *testing.T) {
 	require.NoError(t, sig.Flush(t.Context(), keys.One(Key(signaltest.Hasher, "a", idOf(1))), w.Chunks, &sink))
 	require.EqualValues(t, 1, sink.Blocks[0].Contents().Rows)
 
-	tail := sig.NewTail(keys.All, sink.Blocks).(*tail)
+	tail := sig.NewTail(keys.All, sink.Blocks).(*scannedTail)
 	require.NoError(t, tail.Add(0, w.Chunks))
 	view := signal.View{Tenant: "a", Keys: keys.All, Visible: func(signal.Ref) bool { return true },
 		Blocks: func(_, _ int64) []signal.Block { return sink.Blocks }, Charge: func(int64) error { return nil }}
 	view.Borrow = view.Charge
-	s := scan{view: view, seed: signaltest.Hasher.Seed("a"), commits: tail.visible(view), inFlight: newInFlight(1)}
-	whole, err := s.find(t.Context(), []hit{{id: idOf(1)}, {id: idOf(2)}}, AllTime)
+	s, err := scan.New(view, signaltest.Hasher, tail.Visible(view), scan.Limits{InFlight: 1})
 	require.NoError(t, err)
-	found, err := decodeFound(t.Context(), signaltest.New(sig, nil).Scanner("a"), whole)
+	found, err := query.Find(t.Context(), scanning{signaltest.New(sig, nil).Scanner("a"), func(request []byte) ([][]byte, error) {
+		q, err := protocol.DecodeRequest(request)
+		require.NoError(t, err)
+		reply, err := s.Answer(t.Context(), q)
+		return [][]byte{reply}, err
+	}}, keys.All, []span.ID{idOf(1), idOf(2)}, span.AllTime)
 	require.NoError(t, err)
 	require.Len(t, found, 2)
 	require.Equal(t, []int{1, 1}, []int{len(found[0].Spans), len(found[1].Spans)})
@@ -113,10 +133,10 @@ func TestHazard20RetryAfterMergeAndRestart(t *testing.T) {
 
 func TestIdentityIgnoresEncodingButNotContent(t *testing.T) {
 	s := newStore()
-	name, attribute := nest(spanName, []byte("n")), textPair(spanAttributes, "k", "v")
-	backwards := nest(spanAttributes, nest(pairValue, nest(valueBytes), nest(valueString, []byte("v"))), nest(pairKey, []byte("k")))
-	defaults := slices.Concat(nest(spanStatus), nest(spanParent, make([]byte, 8)), nest(spanTraceState), nest(99), []byte{spanKind << 3, 0x80, 0})
-	commitSpans(t, s, spanOf(1, 1, name, attribute), spanOf(1, 1, nest(spanName, []byte("old")), defaults, backwards, name))
+	name, attribute := nest(proto.SpanName, []byte("n")), textPair(proto.SpanAttributes, "k", "v")
+	backwards := nest(proto.SpanAttributes, nest(proto.PairValue, nest(proto.ValueBytes), nest(proto.ValueString, []byte("v"))), nest(proto.PairKey, []byte("k")))
+	defaults := slices.Concat(nest(proto.SpanStatus), nest(proto.SpanParent, make([]byte, 8)), nest(proto.SpanTraceState), nest(99), []byte{proto.SpanKind << 3, 0x80, 0})
+	commitSpans(t, s, spanOf(1, 1, name, attribute), spanOf(1, 1, nest(proto.SpanName, []byte("old")), defaults, backwards, name))
 	require.Len(t, findSpans(t, s, 1), 1)
 
 	commitSpans(t, s, spanOf(1, 1, name, attribute, attribute))
@@ -130,47 +150,47 @@ func TestIdentityIgnoresEncodingButNotContent(t *testing.T) {
 func TestASpanCountsOnceWhateverTheBitsOfItsNaN(t *testing.T) {
 	s := newStore()
 	for _, bits := range []uint64{0x7FF8 << 48, 0xFFF8 << 48, math.Float64bits(math.NaN())} {
-		value := appendNumber(nil, valueDouble, protowire.Fixed64Type, bits)
-		commitSpans(t, s, spanOf(1, 1, nest(spanAttributes, nest(pairKey, []byte("ratio")), nest(pairValue, value))))
+		value := proto.AppendNumber(nil, proto.ValueDouble, protowire.Fixed64Type, bits)
+		commitSpans(t, s, spanOf(1, 1, nest(proto.SpanAttributes, nest(proto.PairKey, []byte("ratio")), nest(proto.PairValue, value))))
 	}
 	require.Len(t, findSpans(t, s, 1), 1)
 }
 
 func TestInvalidSpansAreRejectedAlone(t *testing.T) {
-	deep := nest(valueString)
-	for range maxDepth + 1 {
-		deep = nest(valueArray, nest(listValues, deep))
+	deep := nest(proto.ValueString)
+	for range span.MaxDepth + 1 {
+		deep = nest(proto.ValueArray, nest(proto.ListValues, deep))
 	}
 	for reason, bad := range map[string][]byte{
 		"all zeros":      requestOf(spanOf(0, 1)),
-		"missing":        requestOf(nest(listField)),
-		"trace id":       requestOf(spanOf(1, 1, nest(spanTraceID, []byte("short")))),
-		"parent span id": requestOf(spanOf(1, 1, nest(spanParent, []byte("short")))),
-		"link":           requestOf(spanOf(1, 1, nest(spanLinks, nest(linkSpanID, []byte("short"))))),
-		"nested":         requestOf(spanOf(1, 1, nest(spanAttributes, nest(pairValue, deep)))),
-		"64 KiB": nest(dataResources, nest(listField, spanOf(1, 1)),
-			nest(headField, textPair(resourceAttributes, "k", strings.Repeat("v", maxOriginBytes)))),
+		"missing":        requestOf(nest(proto.ListField)),
+		"trace id":       requestOf(spanOf(1, 1, nest(proto.SpanTraceID, []byte("short")))),
+		"parent span id": requestOf(spanOf(1, 1, nest(proto.SpanParent, []byte("short")))),
+		"link":           requestOf(spanOf(1, 1, nest(proto.SpanLinks, nest(proto.LinkSpanID, []byte("short"))))),
+		"nested":         requestOf(spanOf(1, 1, nest(proto.SpanAttributes, nest(proto.PairValue, deep)))),
+		"64 KiB": nest(proto.DataResources, nest(proto.ListField, spanOf(1, 1)),
+			nest(proto.HeadField, textPair(proto.ResourceAttributes, "k", strings.Repeat("v", maxOriginBytes)))),
 	} {
 		w, err := DecodeOTLP(source, append(bad, requestOf(spanOf(2, 1))...))
 		require.NoError(t, err)
 		require.Equal(t, []int{1, 1}, []int{w.Rows, w.Rejected}, reason)
 		require.Contains(t, w.Reason, reason)
 	}
-	_, err := DecodeOTLP(source, requestOf(spanOf(1, 1, nest(spanEvents, []byte{0x0a}))))
+	_, err := DecodeOTLP(source, requestOf(spanOf(1, 1, nest(proto.SpanEvents, []byte{0x0a}))))
 	require.Equal(t, refusal.Invalid, refusal.Of(err))
 }
 
 func TestAnswerLimitIsNamed(t *testing.T) {
 	s := newStore()
-	for i := range byte(1 + 2*maxAnswerBytes/maxSpanBytes) {
-		commitSpans(t, s, spanOf(1, 1+i, nest(spanName, make([]byte, maxSpanBytes/2))))
+	for i := range byte(1 + 2*chunk.MaxAnswerBytes/maxSpanBytes) {
+		commitSpans(t, s, spanOf(1, 1+i, nest(proto.SpanName, make([]byte, maxSpanBytes/2))))
 	}
-	_, err := Find(t.Context(), s.Scanner("a"), keys.All, []ID{idOf(1)}, AllTime)
+	_, err := query.Find(t.Context(), s.Scanner("a"), keys.All, []span.ID{idOf(1)}, span.AllTime)
 	require.Equal(t, refusal.OverLimit, refusal.Of(err))
 }
 
 func FuzzDecodeOTLP(f *testing.F) {
-	f.Add(requestOf(spanOf(1, 1, textPair(spanAttributes, "k", "v\xff"), nest(spanEvents, textPair(eventAttributes, "k", ""))), spanOf(1, 2)))
+	f.Add(requestOf(spanOf(1, 1, textPair(proto.SpanAttributes, "k", "v\xff"), nest(proto.SpanEvents, textPair(proto.EventAttributes, "k", ""))), spanOf(1, 2)))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		w, err := DecodeOTLP(source, body)
 		if err != nil {
@@ -180,7 +200,7 @@ func FuzzDecodeOTLP(f *testing.F) {
 		s := newStore()
 		_, err = s.Commit(w)
 		require.NoError(t, err)
-		before, err := Search(t.Context(), s.Scanner("a"), Filter{Window: AllTime}, 100)
+		before, err := query.Search(t.Context(), s.Scanner("a"), span.Filter{Window: span.AllTime}, 100)
 		require.NoError(t, err)
 
 		// What comes out is valid OTLP, is the same spans if sent again, and is unchanged by blocks.
@@ -194,7 +214,7 @@ func FuzzDecodeOTLP(f *testing.F) {
 		require.NoError(t, s.Flush(t.Context()))
 		s.Trim()
 		require.NoError(t, s.Merge(t.Context(), keepAll))
-		after, err := Search(t.Context(), s.Scanner("a"), Filter{Window: AllTime}, 100)
+		after, err := query.Search(t.Context(), s.Scanner("a"), span.Filter{Window: span.AllTime}, 100)
 		require.NoError(t, err)
 		require.Equal(t, before, after)
 	})
@@ -202,7 +222,7 @@ func FuzzDecodeOTLP(f *testing.F) {
 
 func FuzzChunkAndBlock(f *testing.F) {
 	s := newStore()
-	spans := [][]byte{spanOf(1, 1, textPair(spanAttributes, "k", "v")), spanOf(1, 2), spanOf(2, 1)}
+	spans := [][]byte{spanOf(1, 1, textPair(proto.SpanAttributes, "k", "v")), spanOf(1, 2), spanOf(2, 1)}
 	commitSpans(f, s, spans...)
 	require.NoError(f, s.Flush(f.Context()))
 	w, err := DecodeOTLP(source, requestOf(spans...))
@@ -228,24 +248,24 @@ func FuzzChunkAndBlock(f *testing.F) {
 
 func TestAChunkIsNeverTinyBesideWhatAFlushHoldsOfIt(t *testing.T) {
 	for _, size := range []int{100, 2000, 70_000, 1 << 20} {
-		var e chunkEncoder
+		var e chunk.Encoder
 		name := []byte("http.request.method" + strings.Repeat("x", size))
-		e.add(&Span{Trace: idOf(1), ID: 1, Name: name}, 0)
-		data := traces{}.Pack([]signal.Chunk{{Data: e.finish()}})[0].Data
-		var c chunk
+		e.Add(&span.Span{Trace: idOf(1), ID: 1, Name: name}, 0)
+		data := traces{}.Pack([]signal.Chunk{{Data: e.Finish()}})[0].Data
+		var c chunk.Reader
 		var read []byte
-		require.NoError(t, c.eachSpan(data, func(s *Span) { read = s.Name }))
+		require.NoError(t, c.EachSpan(data, func(s *span.Span) { read = s.Name }))
 		require.Equal(t, name, read)
-		require.GreaterOrEqual(t, maxRatio*len(data), len(c.body))
-		require.Less(t, len(data), 200+size/(maxRatio-1))
+		require.GreaterOrEqual(t, chunk.MaxRatio*len(data), len(c.Body))
+		require.Less(t, len(data), 200+size/(chunk.MaxRatio-1))
 	}
 }
 
 func TestAFlushHoldsOnlyItsShareOfSpans(t *testing.T) {
 	for memory, blocks := range map[int64]int{1 << 30: 1, 2 << 20: 4} {
-		s := signaltest.New(traces{signaltest.Hasher, defaultRecentBytes, memory}, nil)
+		s := signaltest.New(sized(scan.DefaultRecentBytes, memory), nil)
 		for i := range byte(8) {
-			commitSpans(t, s, spanOf(1, 1+i%7, nest(spanName, make([]byte, 1_000_000))))
+			commitSpans(t, s, spanOf(1, 1+i%7, nest(proto.SpanName, make([]byte, 1_000_000))))
 		}
 		require.NoError(t, s.Flush(t.Context()))
 		s.Trim()
@@ -256,7 +276,7 @@ func TestAFlushHoldsOnlyItsShareOfSpans(t *testing.T) {
 
 func TestABlockIsWeighedByItsRowsNotItsSize(t *testing.T) {
 	s := newStore()
-	commitSpans(t, s, spanOf(1, 1, nest(spanName, make([]byte, 3<<20))), spanOf(1, 2, nest(spanName, make([]byte, maxSpanBytes))))
+	commitSpans(t, s, spanOf(1, 1, nest(proto.SpanName, make([]byte, 3<<20))), spanOf(1, 2, nest(proto.SpanName, make([]byte, maxSpanBytes))))
 	require.NoError(t, s.Flush(t.Context()))
 	b := s.Blocks()[0]
 	require.EqualValues(t, 1, b.Contents().Rows, "the larger span is rejected")

@@ -18,7 +18,8 @@ import (
 	"pail/internal/signal"
 	"pail/internal/store/commit"
 	"pail/internal/store/stamp"
-	"pail/internal/traces"
+	"pail/internal/traces/query"
+	"pail/internal/traces/span"
 	"pail/lab/check"
 )
 
@@ -118,9 +119,9 @@ func slowly(s *stage, kind signal.Kind, run func(context.Context, *Host, signal.
 
 func TestHazard16ASearchOfSeveralRoundsIsNotStarved(t *testing.T) {
 	play(t, func(s *stage) {
-		var found []traces.Trace
+		var found []span.Trace
 		slowly(s, signal.Traces, func(ctx context.Context, _ *Host, sc signal.Scanner) (err error) {
-			found, err = traces.Search(ctx, sc, traces.Filter{Window: traces.AllTime, Service: "check-2-0"}, 4)
+			found, err = query.Search(ctx, sc, span.Filter{Window: span.AllTime, Service: "check-2-0"}, 4)
 			return err
 		})
 		require.Len(s.t, found, 4)

@@ -10,6 +10,8 @@ import (
 	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/traces"
+	"pail/internal/traces/query"
+	"pail/internal/traces/span"
 )
 
 const (
@@ -25,30 +27,30 @@ const (
 // their outlines, and further queries bring the spans as they are sent, a page at a time.
 // If even the outlines pass a limit, a third brings surveys, and each of their sections is an answer in pages.
 type answer struct {
-	ids []traces.ID
+	ids []span.ID
 	// held is the traces that are in memory whole.
-	held map[traces.ID]*traces.Trace
+	held map[span.ID]*span.Trace
 
 	call      *call
-	outlines  []traces.Outline // by ids
+	outlines  []query.Outline // by ids
 	pageBytes int
 	page      sched.Unsent // the memory of the last page
 
-	surveys []traces.Survey // by ids, in place of outlines
+	surveys []query.Survey // by ids, in place of outlines
 	// section is the one that was read last, and part its answer.
-	section *traces.Section
+	section *query.Section
 	part    *answer
 	// outline is the memory of a part's outline.
 	outline sched.Unsent
 }
 
-type query[T any] func(context.Context, signal.Scanner) ([]T, error)
+type form[T any] func(context.Context, signal.Scanner) ([]T, error)
 
 // question is one query in its three forms.
 type question struct {
-	whole    query[traces.Trace]
-	outlined query[traces.Outline]
-	surveyed query[traces.Survey]
+	whole    form[span.Trace]
+	outlined form[query.Outline]
+	surveyed form[query.Survey]
 }
 
 // answer asks a question in the first form that is not too large. The caller must free the answer, unless there is an error.
@@ -59,7 +61,7 @@ func (c *call) answer(q question) (*answer, error) {
 	}
 	found, err := read(c, q.whole)
 	if !tooLarge(err) {
-		a := &answer{held: traces.ByID(found)}
+		a := &answer{held: query.ByID(found)}
 		for _, t := range found {
 			a.ids = append(a.ids, t.ID)
 		}
@@ -100,10 +102,10 @@ func (a *answer) freePage() {
 
 // tryLargestSpan finds out, while the reply can still say so, whether a span is too large for any page.
 func (a *answer) tryLargestSpan() error {
-	var largest traces.Outline
-	offer := func(id traces.ID, s traces.OutlinedSpan) {
+	var largest query.Outline
+	offer := func(id span.ID, s query.OutlinedSpan) {
 		if largest.Spans == nil || s.Bytes > largest.Spans[0].Bytes {
-			largest = traces.Outline{ID: id, Spans: []traces.OutlinedSpan{s}}
+			largest = query.Outline{ID: id, Spans: []query.OutlinedSpan{s}}
 		}
 	}
 	for _, o := range a.outlines {
@@ -119,16 +121,16 @@ func (a *answer) tryLargestSpan() error {
 	if largest.Spans == nil {
 		return nil
 	}
-	_, err := a.fetch([]traces.Outline{largest})
+	_, err := a.fetch([]query.Outline{largest})
 	return err
 }
 
 // pages yields the spans of the answer's trace i, in order. Each page is valid until the next.
-func (a *answer) pages(i int) iter.Seq2[*traces.Trace, error] {
+func (a *answer) pages(i int) iter.Seq2[*span.Trace, error] {
 	if a.surveys != nil {
 		return a.pagesOfSections(&a.surveys[i])
 	}
-	return func(yield func(*traces.Trace, error) bool) {
+	return func(yield func(*span.Trace, error) bool) {
 		if t := a.held[a.ids[i]]; t != nil {
 			yield(t, nil)
 			return
@@ -143,8 +145,8 @@ func (a *answer) pages(i int) iter.Seq2[*traces.Trace, error] {
 	}
 }
 
-func (a *answer) pagesOfSections(s *traces.Survey) iter.Seq2[*traces.Trace, error] {
-	return func(yield func(*traces.Trace, error) bool) {
+func (a *answer) pagesOfSections(s *query.Survey) iter.Seq2[*span.Trace, error] {
+	return func(yield func(*span.Trace, error) bool) {
 		for i := range s.Sections {
 			if err := a.turnTo(s.ID, &s.Sections[i]); err != nil {
 				yield(nil, err)
@@ -161,16 +163,16 @@ func (a *answer) pagesOfSections(s *traces.Survey) iter.Seq2[*traces.Trace, erro
 }
 
 // turnTo makes a.part the answer of one section.
-func (a *answer) turnTo(id traces.ID, section *traces.Section) error {
+func (a *answer) turnTo(id span.ID, section *query.Section) error {
 	if a.section == section {
 		return nil
 	}
 	a.free()
-	part := &answer{call: a.call, ids: []traces.ID{id}, pageBytes: a.pageBytes}
+	part := &answer{call: a.call, ids: []span.ID{id}, pageBytes: a.pageBytes}
 	a.part = part
 	err := a.call.readMore(&part.outline, part.ids, func(ctx context.Context, sc signal.Scanner, r keys.Range) error {
 		outline, err := section.Outline(ctx, sc, r, id)
-		part.outlines = []traces.Outline{outline}
+		part.outlines = []query.Outline{outline}
 		return err
 	})
 	if err == nil {
@@ -180,7 +182,7 @@ func (a *answer) turnTo(id traces.ID, section *traces.Section) error {
 }
 
 // pageFrom returns some spans of trace i, from one of them on.
-func (a *answer) pageFrom(i, first int) (*traces.Trace, error) {
+func (a *answer) pageFrom(i, first int) (*span.Trace, error) {
 	for {
 		page, bytes := a.plan(i, first)
 		fetched, err := a.fetch(page)
@@ -197,10 +199,10 @@ func (a *answer) pageFrom(i, first int) (*traces.Trace, error) {
 
 // plan returns as many spans of trace i as fit in a page, and at least one. If that is
 // all of the trace, it adds those of the next traces that fit whole.
-func (a *answer) plan(i, first int) (page []traces.Outline, bytes int) {
+func (a *answer) plan(i, first int) (page []query.Outline, bytes int) {
 	o := a.outlines[i]
 	n, bytes := fit(o.Spans[first:], a.pageBytes)
-	page = append(page, traces.Outline{ID: o.ID, Spans: o.Spans[first : first+n]})
+	page = append(page, query.Outline{ID: o.ID, Spans: o.Spans[first : first+n]})
 	if n < len(o.Spans) {
 		return page, bytes
 	}
@@ -216,7 +218,7 @@ func (a *answer) plan(i, first int) (page []traces.Outline, bytes int) {
 }
 
 // fit returns how many of some spans fit in so many bytes, or else one, and their bytes.
-func fit(spans []traces.OutlinedSpan, room int) (n, bytes int) {
+func fit(spans []query.OutlinedSpan, room int) (n, bytes int) {
 	for n < len(spans) && (n == 0 || bytes+spans[n].Bytes <= room) {
 		bytes += spans[n].Bytes
 		n++
@@ -225,21 +227,21 @@ func fit(spans []traces.OutlinedSpan, room int) (n, bytes int) {
 }
 
 // fetch reads a page in place of the last.
-func (a *answer) fetch(page []traces.Outline) (fetched map[traces.ID]*traces.Trace, err error) {
+func (a *answer) fetch(page []query.Outline) (fetched map[span.ID]*span.Trace, err error) {
 	a.freePage()
-	ids := make([]traces.ID, len(page))
+	ids := make([]span.ID, len(page))
 	for i, o := range page {
 		ids[i] = o.ID
 	}
 	err = a.call.readMore(&a.page, ids, func(ctx context.Context, sc signal.Scanner, r keys.Range) (err error) {
-		fetched, err = traces.Fetch(ctx, sc, r, page)
+		fetched, err = query.Fetch(ctx, sc, r, page)
 		return err
 	})
 	return fetched, err
 }
 
 // readMore runs a further query about some traces of the answer, and leaves its memory to unsent.
-func (c *call) readMore(unsent *sched.Unsent, ids []traces.ID, run func(context.Context, signal.Scanner, keys.Range) error) error {
+func (c *call) readMore(unsent *sched.Unsent, ids []span.ID, run func(context.Context, signal.Scanner, keys.Range) error) error {
 	q := c.about(ids)
 	if q.Consistency == signal.Strong {
 		q.Consistency = signal.Latest
@@ -251,7 +253,7 @@ func (c *call) readMore(unsent *sched.Unsent, ids []traces.ID, run func(context.
 }
 
 // about returns the call's query, narrowed to the keys from the least of some traces' to the greatest.
-func (c *call) about(ids []traces.ID) signal.Query {
+func (c *call) about(ids []span.ID) signal.Query {
 	q := c.query
 	q.Narrow(func(tenant string) (hull keys.Range) {
 		for i, id := range ids {

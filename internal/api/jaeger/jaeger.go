@@ -15,7 +15,8 @@ import (
 	"pail/internal/api"
 	"pail/internal/base/refusal"
 	"pail/internal/signal"
-	"pail/internal/traces"
+	"pail/internal/traces/query"
+	"pail/internal/traces/span"
 )
 
 // ErrNotFound is answered with 404.
@@ -77,7 +78,7 @@ type call struct {
 	w      http.ResponseWriter
 	r      *http.Request
 	query  signal.Query
-	window traces.Window
+	window span.Window
 }
 
 func newCall(s *api.Server, w http.ResponseWriter, r *http.Request) (c *call, err error) {
@@ -88,7 +89,7 @@ func newCall(s *api.Server, w http.ResponseWriter, r *http.Request) (c *call, er
 	return c, err
 }
 
-func windowOf(r *http.Request) (traces.Window, error) {
+func windowOf(r *http.Request) (span.Window, error) {
 	if r.Pattern == dependenciesRoute {
 		return parseMillisWindow(r.Form)
 	}
@@ -152,8 +153,8 @@ func (c *call) reply(write func(*api.JSONWriter) error) error {
 }
 
 // find asks only the shards from the least of the traces' keys to the greatest.
-func (c *call) find(texts ...string) (a *answer, missing []traces.ID, err error) {
-	ids := make([]traces.ID, len(texts))
+func (c *call) find(texts ...string) (a *answer, missing []span.ID, err error) {
+	ids := make([]span.ID, len(texts))
 	for i, text := range texts {
 		if ids[i], err = parseID(text); err != nil {
 			return nil, nil, err
@@ -161,20 +162,20 @@ func (c *call) find(texts ...string) (a *answer, missing []traces.ID, err error)
 	}
 	c.query = c.about(ids)
 	a, err = c.answer(question{
-		whole: func(ctx context.Context, sc signal.Scanner) ([]traces.Trace, error) {
-			return traces.Find(ctx, sc, c.query.Keys, ids, c.window)
+		whole: func(ctx context.Context, sc signal.Scanner) ([]span.Trace, error) {
+			return query.Find(ctx, sc, c.query.Keys, ids, c.window)
 		},
-		outlined: func(ctx context.Context, sc signal.Scanner) ([]traces.Outline, error) {
-			return traces.FindOutlines(ctx, sc, c.query.Keys, ids, c.window)
+		outlined: func(ctx context.Context, sc signal.Scanner) ([]query.Outline, error) {
+			return query.FindOutlines(ctx, sc, c.query.Keys, ids, c.window)
 		},
-		surveyed: func(ctx context.Context, sc signal.Scanner) ([]traces.Survey, error) {
-			return traces.FindSurveys(ctx, sc, c.query.Keys, ids, c.window)
+		surveyed: func(ctx context.Context, sc signal.Scanner) ([]query.Survey, error) {
+			return query.FindSurveys(ctx, sc, c.query.Keys, ids, c.window)
 		},
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	return a, slices.DeleteFunc(ids, func(id traces.ID) bool { return slices.Contains(a.ids, id) }), nil
+	return a, slices.DeleteFunc(ids, func(id span.ID) bool { return slices.Contains(a.ids, id) }), nil
 }
 
 func (c *call) findOne() (*answer, error) {
@@ -193,7 +194,7 @@ func (c *call) trace() error {
 	return c.replyWithTraces(a, nil)
 }
 
-func (c *call) replyWithTraces(a *answer, missing []traces.ID) error {
+func (c *call) replyWithTraces(a *answer, missing []span.ID) error {
 	defer a.free()
 	var failures []failure
 	for _, id := range missing {
@@ -215,7 +216,7 @@ func (c *call) replyWithTraces(a *answer, missing []traces.ID) error {
 
 func (c *call) search() error {
 	if ids := slices.Concat(c.r.Form["traceID"], c.r.Form["traceId"]); len(ids) > 0 {
-		c.window = traces.AllTime // the UI sends its search's times along
+		c.window = span.AllTime // the UI sends its search's times along
 		a, missing, err := c.find(ids...)
 		if err != nil {
 			return err
@@ -235,14 +236,14 @@ func (c *call) matching(form url.Values) (*answer, error) {
 		return nil, err
 	}
 	return c.answer(question{
-		whole: func(ctx context.Context, sc signal.Scanner) ([]traces.Trace, error) {
-			return traces.Search(ctx, sc, filter, limit)
+		whole: func(ctx context.Context, sc signal.Scanner) ([]span.Trace, error) {
+			return query.Search(ctx, sc, filter, limit)
 		},
-		outlined: func(ctx context.Context, sc signal.Scanner) ([]traces.Outline, error) {
-			return traces.SearchOutlines(ctx, sc, filter, limit)
+		outlined: func(ctx context.Context, sc signal.Scanner) ([]query.Outline, error) {
+			return query.SearchOutlines(ctx, sc, filter, limit)
 		},
-		surveyed: func(ctx context.Context, sc signal.Scanner) ([]traces.Survey, error) {
-			return traces.SearchSurveys(ctx, sc, filter, limit)
+		surveyed: func(ctx context.Context, sc signal.Scanner) ([]query.Survey, error) {
+			return query.SearchSurveys(ctx, sc, filter, limit)
 		},
 	})
 }
@@ -258,7 +259,7 @@ func replyWithList[T any](c *call, items []T, write func(*api.JSONWriter, T)) er
 
 func (c *call) serviceNames() ([]string, error) {
 	return read(c, func(ctx context.Context, sc signal.Scanner) ([]string, error) {
-		return traces.Services(ctx, sc, c.window)
+		return query.Services(ctx, sc, c.window)
 	})
 }
 
@@ -270,12 +271,12 @@ func (c *call) services() error {
 	return replyWithList(c, services, (*api.JSONWriter).String)
 }
 
-func (c *call) operationsOf(service string) ([]traces.Operation, error) {
+func (c *call) operationsOf(service string) ([]query.Operation, error) {
 	if service == "" {
 		return nil, refusal.Invalid.Errorf("parameter service is required")
 	}
-	return read(c, func(ctx context.Context, sc signal.Scanner) ([]traces.Operation, error) {
-		return traces.Operations(ctx, sc, service, c.window)
+	return read(c, func(ctx context.Context, sc signal.Scanner) ([]query.Operation, error) {
+		return query.Operations(ctx, sc, service, c.window)
 	})
 }
 
@@ -284,14 +285,14 @@ func (c *call) operationNames() error {
 	if err != nil {
 		return err
 	}
-	all = slices.CompactFunc(all, func(a, b traces.Operation) bool { return a.Name == b.Name })
-	return replyWithList(c, all, func(w *api.JSONWriter, op traces.Operation) { w.String(op.Name) })
+	all = slices.CompactFunc(all, func(a, b query.Operation) bool { return a.Name == b.Name })
+	return replyWithList(c, all, func(w *api.JSONWriter, op query.Operation) { w.String(op.Name) })
 }
 
-func (c *call) operationsOfKind() ([]traces.Operation, error) {
+func (c *call) operationsOfKind() ([]query.Operation, error) {
 	all, err := c.operationsOf(c.r.Form.Get("service"))
 	kind := strings.TrimPrefix(strings.ToLower(cmp.Or(c.r.Form.Get("spanKind"), c.r.Form.Get("span_kind"))), "span_kind_")
-	return slices.DeleteFunc(all, func(op traces.Operation) bool { return kind != "" && kind != op.Kind }), err
+	return slices.DeleteFunc(all, func(op query.Operation) bool { return kind != "" && kind != op.Kind }), err
 }
 
 func (c *call) operations() error {
@@ -302,7 +303,7 @@ func (c *call) operations() error {
 	return replyWithList(c, all, writeOperation)
 }
 
-func writeOperation(w *api.JSONWriter, op traces.Operation) {
+func writeOperation(w *api.JSONWriter, op query.Operation) {
 	w.Raw(`{"name":`)
 	w.String(op.Name)
 	w.Raw(`,"spanKind":`)

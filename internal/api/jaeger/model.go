@@ -9,7 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"pail/internal/api"
-	"pail/internal/traces"
+	"pail/internal/traces/span"
 )
 
 type failure struct {
@@ -26,7 +26,7 @@ const (
 )
 
 // formatID gives a 64-bit id 16 digits, as Jaeger does.
-func formatID(id traces.ID) string { return strings.TrimPrefix(id.String(), "0000000000000000") }
+func formatID(id span.ID) string { return strings.TrimPrefix(id.String(), "0000000000000000") }
 
 func formatSpanID(id uint64) string { return fmt.Sprintf("%016x", id) }
 
@@ -50,7 +50,7 @@ type processes struct {
 	count   int
 }
 
-func (p *processes) number(s *traces.Span) int {
+func (p *processes) number(s *span.Span) int {
 	hash := xxh3.Hash128(s.Resource())
 	if number, known := p.numbers[hash]; known {
 		return number
@@ -64,7 +64,7 @@ func (p *processes) number(s *traces.Span) int {
 }
 
 // writeTrace goes through the trace's pages once for its spans, and again for as long as it has processes to write.
-func writeTrace(w *api.JSONWriter, id traces.ID, pages iter.Seq2[*traces.Trace, error]) error {
+func writeTrace(w *api.JSONWriter, id span.ID, pages iter.Seq2[*span.Trace, error]) error {
 	traceID := formatID(id)
 	w.Raw(`{"traceID":"` + traceID + `","spans":[`)
 	var numbers processes
@@ -88,7 +88,7 @@ func writeTrace(w *api.JSONWriter, id traces.ID, pages iter.Seq2[*traces.Trace, 
 }
 
 // writeProcesses numbers the resources once more, in the same order, and writes each as it gets its number.
-func writeProcesses(w *api.JSONWriter, count int, pages iter.Seq2[*traces.Trace, error]) error {
+func writeProcesses(w *api.JSONWriter, count int, pages iter.Seq2[*span.Trace, error]) error {
 	var numbers processes
 	var commas api.Commas
 	for page, err := range pages {
@@ -110,7 +110,7 @@ func writeProcesses(w *api.JSONWriter, count int, pages iter.Seq2[*traces.Trace,
 	return nil
 }
 
-func writeProcess(w *api.JSONWriter, o *traces.Origin, number int) {
+func writeProcess(w *api.JSONWriter, o *span.Origin, number int) {
 	w.Raw(`"p` + strconv.Itoa(number) + `":{"serviceName":`)
 	w.Text(o.Service)
 	w.Raw(`,"tags":[`)
@@ -124,7 +124,7 @@ func writeProcess(w *api.JSONWriter, o *traces.Origin, number int) {
 	w.Raw("]}")
 }
 
-func writeSpan(w *api.JSONWriter, s *traces.Span, traceID string, process int) {
+func writeSpan(w *api.JSONWriter, s *span.Span, traceID string, process int) {
 	w.Raw(`{"traceID":"` + traceID + `","spanID":"` + formatSpanID(s.ID) + `",`)
 	if s.Flags&sampledFlag != 0 {
 		w.Raw(`"flags":1,`)
@@ -140,7 +140,7 @@ func writeSpan(w *api.JSONWriter, s *traces.Span, traceID string, process int) {
 	w.Raw(`,"tags":`)
 	writeTags(w, s.Tags())
 	w.Raw(`,"logs":`)
-	api.WriteList(w, s.Events(), func(e traces.Event) {
+	api.WriteList(w, s.Events(), func(e span.Event) {
 		w.Raw(`{"timestamp":`)
 		w.Uint(e.Time / 1000)
 		w.Raw(`,"fields":`)
@@ -150,9 +150,9 @@ func writeSpan(w *api.JSONWriter, s *traces.Span, traceID string, process int) {
 	w.Raw(`,"processID":"p` + strconv.Itoa(process) + `","warnings":null}`)
 }
 
-func writeReferences(w *api.JSONWriter, s *traces.Span) {
+func writeReferences(w *api.JSONWriter, s *span.Span) {
 	var commas api.Commas
-	write := func(link traces.Link) {
+	write := func(link span.Link) {
 		kind := "FOLLOWS_FROM"
 		if link.ChildOf {
 			kind = "CHILD_OF"
@@ -162,7 +162,7 @@ func writeReferences(w *api.JSONWriter, s *traces.Span) {
 	}
 	w.Raw("[")
 	if s.Parent != 0 {
-		write(traces.Link{Trace: s.Trace, Span: s.Parent, ChildOf: true})
+		write(span.Link{Trace: s.Trace, Span: s.Parent, ChildOf: true})
 	}
 	for link := range s.Links() {
 		write(link)
@@ -170,11 +170,11 @@ func writeReferences(w *api.JSONWriter, s *traces.Span) {
 	w.Raw("]")
 }
 
-func writeTags(w *api.JSONWriter, tags iter.Seq[traces.Tag]) {
-	api.WriteList(w, tags, func(t traces.Tag) { writeTag(w, t) })
+func writeTags(w *api.JSONWriter, tags iter.Seq[span.Tag]) {
+	api.WriteList(w, tags, func(t span.Tag) { writeTag(w, t) })
 }
 
-func writeTag(w *api.JSONWriter, t traces.Tag) {
+func writeTag(w *api.JSONWriter, t span.Tag) {
 	w.Raw(`{"key":`)
 	w.Text(t.Key)
 	switch v := t.Value().(type) {

@@ -15,7 +15,7 @@ import (
 	"pail/internal/api"
 	"pail/internal/base/refusal"
 	"pail/internal/base/unixtime"
-	"pail/internal/traces"
+	"pail/internal/traces/span"
 )
 
 const (
@@ -33,7 +33,7 @@ var parameters = api.Parameters{
 }
 
 // parseID accepts an id without its leading zeros.
-func parseID(text string) (id traces.ID, err error) {
+func parseID(text string) (id span.ID, err error) {
 	if missing := 2*len(id) - len(text); missing >= 0 && text != "" {
 		if _, err := hex.Decode(id[:], []byte(strings.Repeat("0", missing)+text)); err == nil {
 			return id, nil
@@ -43,17 +43,17 @@ func parseID(text string) (id traces.ID, err error) {
 }
 
 // parseWindow reads start and end, in Unix microseconds, and lookback, which stands in for start.
-func parseWindow(form url.Values) (traces.Window, error) {
+func parseWindow(form url.Values) (span.Window, error) {
 	const latest = math.MaxUint64/1000 - 1
 	start, startErr := parseTime(form, "start", 0)
 	end, endErr := parseTime(form, "end", math.MaxUint64)
 	if err := cmp.Or(startErr, endErr); err != nil {
-		return traces.Window{}, err
+		return span.Window{}, err
 	}
 	if text := form.Get("lookback"); text != "" && text != "custom" && form.Get("start") == "" {
 		lookback, err := model.ParseDuration(text)
 		if err != nil {
-			return traces.Window{}, refusal.Invalid.Errorf("parameter lookback: %w", err)
+			return span.Window{}, refusal.Invalid.Errorf("parameter lookback: %w", err)
 		}
 		from := end
 		if form.Get("end") == "" {
@@ -62,9 +62,9 @@ func parseWindow(form url.Values) (traces.Window, error) {
 		start = from - min(from, uint64(time.Duration(lookback).Microseconds()))
 	}
 	if start > end {
-		return traces.Window{}, refusal.Invalid.Errorf("parameter start is after end")
+		return span.Window{}, refusal.Invalid.Errorf("parameter start is after end")
 	}
-	w := traces.Window{Start: min(start, latest) * 1000, End: math.MaxUint64}
+	w := span.Window{Start: min(start, latest) * 1000, End: math.MaxUint64}
 	if end <= latest {
 		w.End = end*1000 + 999
 	}
@@ -96,11 +96,11 @@ func parseDuration(form url.Values, name string) (time.Duration, error) {
 	return d, nil
 }
 
-func parseSearch(form url.Values, w traces.Window) (traces.Filter, int, error) {
+func parseSearch(form url.Values, w span.Window) (span.Filter, int, error) {
 	limit, limitErr := parseNumber(form, "limit", 0)
 	least, leastErr := parseDuration(form, "minDuration")
 	most, mostErr := parseDuration(form, "maxDuration")
-	filter := traces.Filter{Window: w, Service: form.Get("service"), Operation: form.Get("operation"), MinDuration: least, MaxDuration: most}
+	filter := span.Filter{Window: w, Service: form.Get("service"), Operation: form.Get("operation"), MinDuration: least, MaxDuration: most}
 	err := cmp.Or(limitErr, leastErr, mostErr, parseTags(form, &filter))
 	if err == nil && most != 0 && most < least {
 		err = refusal.Invalid.Errorf("parameter maxDuration is less than minDuration")
@@ -109,7 +109,7 @@ func parseSearch(form url.Values, w traces.Window) (traces.Filter, int, error) {
 }
 
 // parseTags reads each tag, as key:value, and each tags, as a JSON object.
-func parseTags(form url.Values, f *traces.Filter) error {
+func parseTags(form url.Values, f *span.Filter) error {
 	for _, text := range form["tag"] {
 		key, value, ok := strings.Cut(text, ":")
 		if !ok {
@@ -129,7 +129,7 @@ func parseTags(form url.Values, f *traces.Filter) error {
 }
 
 // parseTagObject goes member by member, since a key may come twice.
-func parseTagObject(text string, f *traces.Filter) error {
+func parseTagObject(text string, f *span.Filter) error {
 	if err := json.Unmarshal([]byte(text), new(struct{})); err != nil {
 		return err
 	}

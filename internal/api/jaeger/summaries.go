@@ -8,7 +8,7 @@ import (
 
 	"pail/internal/api"
 	"pail/internal/signal"
-	"pail/internal/traces"
+	"pail/internal/traces/query"
 )
 
 func (c *call) summariesV3() error {
@@ -20,8 +20,8 @@ func (c *call) summariesV3() error {
 	if err != nil {
 		return err
 	}
-	found, err := read(c, func(ctx context.Context, sc signal.Scanner) ([]traces.Match, error) {
-		return traces.SearchSummaries(ctx, sc, filter, limit)
+	found, err := read(c, func(ctx context.Context, sc signal.Scanner) ([]query.Match, error) {
+		return query.SearchSummaries(ctx, sc, filter, limit)
 	})
 	if err != nil {
 		return err
@@ -29,7 +29,7 @@ func (c *call) summariesV3() error {
 	return replyWithMember(c, "summaries", found, writeSummary)
 }
 
-func writeSummary(w *api.JSONWriter, m traces.Match) {
+func writeSummary(w *api.JSONWriter, m query.Match) {
 	w.Raw(fmt.Sprintf(`{"traceId":"%s","rootServiceName":`, m.ID))
 	w.String(m.RootService)
 	w.Raw(`,"rootOperationName":`)

@@ -17,7 +17,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/unixtime"
 	"pail/internal/signal"
-	"pail/internal/traces"
+	"pail/internal/traces/span"
 )
 
 // Version 3 of the API asks the same questions under other names, and gives traces as OTLP.
@@ -49,7 +49,7 @@ var envelopeV3 = Envelope{Open: `{"result":{"resourceSpans":`, Close: "}}"}
 
 // ServeTrace answers, for another API, with the spans in a window of the trace whose id is in the request's path.
 // The caller replies with any error, which may be ErrNotFound.
-func ServeTrace(s *api.Server, w http.ResponseWriter, r *http.Request, q signal.Query, window traces.Window, e Envelope) error {
+func ServeTrace(s *api.Server, w http.ResponseWriter, r *http.Request, q signal.Query, window span.Window, e Envelope) error {
 	return (&call{s, w, r, q, window}).traceAsOTLP(e)
 }
 

@@ -8,7 +8,8 @@ import (
 	"pail/internal/api"
 	"pail/internal/base/refusal"
 	"pail/internal/signal"
-	"pail/internal/traces"
+	"pail/internal/traces/query"
+	"pail/internal/traces/span"
 	"pail/internal/traces/traceql"
 )
 
@@ -27,7 +28,7 @@ func (c *call) metricOverRange() error {
 	if last-first >= traceql.MaxPoints {
 		c.fail(refusal.OverLimit.Errorf("the query passes the limit of %d points in a series: use a longer step", traceql.MaxPoints))
 	}
-	w = traces.Window{End: last * step}
+	w = span.Window{End: last * step}
 	if first > 0 {
 		w.Start = (first-1)*step + 1
 	}
@@ -48,11 +49,11 @@ func (c *call) metricAtInstant() error {
 	})
 }
 
-func (c *call) measure(window traces.Window, grid traceql.Grid, writePoints func(*api.JSONWriter, []traceql.Point)) error {
+func (c *call) measure(window span.Window, grid traceql.Grid, writePoints func(*api.JSONWriter, []traceql.Point)) error {
 	q := c.parse(c.text())
 	var all []traceql.Series
 	err := c.read(func(ctx context.Context, sc signal.Scanner) (err error) {
-		all, err = traces.Measure(ctx, sc, q, window, grid)
+		all, err = query.Measure(ctx, sc, q, window, grid)
 		return err
 	})
 	if err != nil {

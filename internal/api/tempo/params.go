@@ -14,7 +14,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/unixtime"
 	"pail/internal/sched/regex"
-	"pail/internal/traces"
+	"pail/internal/traces/span"
 	"pail/internal/traces/traceql"
 )
 
@@ -97,10 +97,10 @@ func (c *call) time(name string, absent uint64) uint64 {
 func now() uint64 { return uint64(time.Now().UnixNano()) }
 
 // window reads start, end and since, and takes what stands for the last two.
-func (c *call) window(end, since uint64) traces.Window {
-	w := traces.Window{End: c.time("end", end)}
+func (c *call) window(end, since uint64) span.Window {
+	w := span.Window{End: c.time("end", end)}
 	from := w.End
-	if from == traces.AllTime.End {
+	if from == span.AllTime.End {
 		from = now()
 	}
 	w.Start = c.time("start", from-min(from, cmp.Or(uint64(c.duration("since")), since)))

@@ -14,7 +14,8 @@ import (
 	"pail/internal/api"
 	"pail/internal/base/refusal"
 	"pail/internal/signal"
-	"pail/internal/traces"
+	"pail/internal/traces/query"
+	"pail/internal/traces/span"
 	"pail/internal/traces/traceql"
 )
 
@@ -28,11 +29,11 @@ func (c *call) search() error {
 	if text != "" && byTags != "" {
 		c.fail(refusal.Invalid.Errorf("tags, minDuration and maxDuration are not supported together with q: put them in the query"))
 	}
-	q, window := c.parse(cmp.Or(text, byTags, "{}")), c.window(traces.AllTime.End, forever)
+	q, window := c.parse(cmp.Or(text, byTags, "{}")), c.window(span.AllTime.End, forever)
 	limit, spans := cmp.Or(c.count("limit", 0), defaultLimit), cmp.Or(c.count("spss", defaultSpansPerSpanset), math.MaxInt32)
-	var found []traces.Match
+	var found []query.Match
 	err := c.read(func(ctx context.Context, sc signal.Scanner) (err error) {
-		found, err = traces.MatchTraces(ctx, sc, q, window, limit, spans)
+		found, err = query.MatchTraces(ctx, sc, q, window, limit, spans)
 		return err
 	})
 	if err != nil {
@@ -106,7 +107,7 @@ func conditionOf(key, value string) string {
 	return strings.Join(either, " || ")
 }
 
-func writeMatch(w *api.JSONWriter, m traces.Match) {
+func writeMatch(w *api.JSONWriter, m query.Match) {
 	millis := min(m.Duration.Milliseconds(), math.MaxUint32) // the field has 32 bits, and a client fails the whole search for more
 	w.Raw(fmt.Sprintf(`{"traceID":"%s","startTimeUnixNano":"%d","durationMs":%d,"rootServiceName":`, m.ID, m.Start, millis))
 	w.String(cmp.Or(m.RootService, "<root span not yet received>"))

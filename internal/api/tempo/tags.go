@@ -9,7 +9,8 @@ import (
 
 	"pail/internal/api"
 	"pail/internal/signal"
-	"pail/internal/traces"
+	"pail/internal/traces/query"
+	"pail/internal/traces/span"
 	"pail/internal/traces/traceql"
 )
 
@@ -19,9 +20,9 @@ const intrinsicScope = "intrinsic"
 func (c *call) valuesOf(fields ...traceql.Field) (lists [][]traceql.Value, err error) {
 	q, err := traceql.ParseUnfinished(c.text(), c.budget())
 	c.fail(err)
-	window := c.window(traces.AllTime.End, anHour)
+	window := c.window(span.AllTime.End, anHour)
 	err = c.read(func(ctx context.Context, sc signal.Scanner) (err error) {
-		lists, err = traces.Values(ctx, sc, q, window, fields...)
+		lists, err = query.Values(ctx, sc, q, window, fields...)
 		return err
 	})
 	return lists, err
@@ -129,10 +130,10 @@ func fieldsOfTag(tag string) []traceql.Field {
 
 // services reads directories and not spans, so it can serve any length of time.
 func (c *call) services() (values []traceql.Value, err error) {
-	window := c.window(traces.AllTime.End, anHour)
+	window := c.window(span.AllTime.End, anHour)
 	var names []string
 	err = c.read(func(ctx context.Context, sc signal.Scanner) (err error) {
-		names, err = traces.Services(ctx, sc, window)
+		names, err = query.Services(ctx, sc, window)
 		return err
 	})
 	for _, name := range names {

@@ -13,7 +13,7 @@ import (
 	"pail/internal/api"
 	"pail/internal/api/jaeger"
 	"pail/internal/signal"
-	"pail/internal/traces"
+	"pail/internal/traces/span"
 )
 
 // compatibleVersion is the release of Tempo whose documents this API follows. Clients choose their features by it.
@@ -85,7 +85,7 @@ func replyWithList[T any](c *call, name string, items []T, write func(*api.JSONW
 
 func trace(e jaeger.Envelope) func(*call) error {
 	return func(c *call) error {
-		window := c.window(traces.AllTime.End, forever)
+		window := c.window(span.AllTime.End, forever)
 		if c.err != nil {
 			return c.err
 		}
