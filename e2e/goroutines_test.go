@@ -23,9 +23,12 @@ var corePackages = []string{
 
 // guardedGoroutines names the functions elsewhere that start goroutines themselves, and what catches their panics.
 var guardedGoroutines = map[string]string{
-	"api/loki.begin": "nothing needs to, since its timer only cancels a context",
-	"rules.Run":      "Ruler.poll, runner.step and runner.refresh",
-	"rules.run":      "runner.send",
+	"api/loki.begin":           "nothing needs to, since its timer only cancels a context",
+	"api/httpd.serveHTTP2Conn": "nothing needs to, since it only tells the client to go elsewhere",
+	"api/httpd.serveStream":    "nothing needs to, since it only gives back a charge",
+	"api/httpd.take":           "nothing needs to, since its timer only ends a turn",
+	"rules.Run":                "Ruler.poll, runner.step and runner.refresh",
+	"rules.run":                "runner.send",
 }
 
 // TestGoroutinesCatchTheirPanics keeps all that works on requests and their data

@@ -17,6 +17,7 @@ import (
 
 	"pail/internal/api"
 	"pail/internal/api/admin"
+	"pail/internal/api/httpd"
 	"pail/internal/api/jaeger"
 	"pail/internal/api/loki"
 	"pail/internal/api/otlp"
@@ -41,8 +42,6 @@ const (
 	drainTimeout = 24500 * time.Millisecond
 	// lastReplies is how long before that the requests that are left are refused.
 	lastReplies = time.Second
-	// requestTimeout is how long a client has to send its request.
-	requestTimeout = 30 * time.Second
 )
 
 var errShuttingDown = refusal.Unavailable.Errorf("this node is shutting down: try another")
@@ -53,7 +52,7 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	cfg.Registerer = registry
 	scheduler := newScheduler(cfg)
-	network := peer.NewTCP(limitConns(scheduler, listener))
+	network := peer.NewTCP(httpd.Listener(scheduler, listener))
 	defer func() { _ = listener.Close() }()
 	cfg.Network = network
 	cfg.Watch = new(bucket.Watch)
@@ -75,7 +74,7 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 		BaseContext:       func(net.Listener) context.Context { return requests },
 		TLSConfig:         cfg.TLS,
 		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       requestTimeout,
+		ReadTimeout:       httpd.RequestTimeout,
 		WriteTimeout:      api.ReplyTimeout,
 		IdleTimeout:       5 * time.Minute,
 		Protocols:         new(http.Protocols),
@@ -84,7 +83,7 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
-	if err := chargeRequests(server, door.caller); err != nil {
+	if err := httpd.Configure(server, door.caller); err != nil {
 		return err
 	}
 	failed := make(chan error, 1)

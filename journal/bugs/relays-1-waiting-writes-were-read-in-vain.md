@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** A body is read ahead only while another tenant has a request on its connection. On two cores the node then stored 1,064, and 872a33df 1,230.
 With two tenants mixed in five streams of each of 100 connections, it stored 735 against 440. Each is one run. Taking a refused write out of the door's queue gained nothing, and was left out.
 
-**Test.** internal/node: `TestAWriteThatWaitsAloneOnItsConnectionIsNotReadMeanwhile` and `TestAConnectionIsSharedOnlyWhileTwoTenantsHaveRequestsOnIt`.
+**Test.** internal/api/httpd: `TestAWriteThatWaitsAloneOnItsConnectionIsNotReadMeanwhile` and `TestAConnectionIsSharedOnlyWhileTwoTenantsHaveRequestsOnIt`.
 
 **Cost.** A tenant's waiting writes hold up its own other bodies on their connection, as in 872a33df.

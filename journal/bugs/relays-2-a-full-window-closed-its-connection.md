@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The node leaves a frame in the socket until it can pay for it, or handlers have read what came before. Windows may fill only the first half of a tenant's share, so that they get no request turned away.
 
-**Test.** internal/node: `TestAConnectionThatCannotPayForItsWindowWaitsAndIsNotClosed`. `TestAConnectionPaysForAsMuchOfItsWindowAsIsUnread` had counted the connections that were not closed, and now counts the bytes that the node takes, against the same bound.
+**Test.** internal/api/httpd: `TestAConnectionThatCannotPayForItsWindowWaitsAndIsNotClosed`. `TestAConnectionPaysForAsMuchOfItsWindowAsIsUnread` had counted the connections that were not closed, and now counts the bytes that the node takes, against the same bound.
 
 **Cost.** Meanwhile the connection's later frames wait too, for as long as a write waits at the door, which is 4 s at most.

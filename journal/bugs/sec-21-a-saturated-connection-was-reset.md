@@ -12,6 +12,6 @@ reset the connection, and its one patient request failed. Behind a proxy that wo
 **Fix.** The first stray has the client sent GOAWAY. Requests under way end as usual, and new ones go to another connection. For that each connection
 has an HTTP/2 server of its own. Strays are still charged until the GOAWAY is written, so a client that does not read gains nothing.
 
-**Test.** internal/node `TestAConnectionWhoseHandlersAreAllTakenEndsInGoodOrder`, which failed with a reset before the fix.
+**Test.** internal/api/httpd `TestAConnectionWhoseHandlersAreAllTakenEndsInGoodOrder`, which failed with a reset before the fix.
 
 **Cost.** A request that the server answers by itself, such as one with too many headers, now makes its client open a new connection.

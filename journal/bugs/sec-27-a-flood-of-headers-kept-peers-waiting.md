@@ -13,7 +13,7 @@ that it ignores, and here they are 250 MB. So 200 readers were always ready to r
 **Fix.** A connection takes a turn to have headers decoded, for each 4 KiB of them. There is a turn for every four threads, and as many again for strangers.
 A turn ends by itself after 2 ms, since the server reads no more after malformed headers.
 
-**Tests.** That one, and internal/node `TestFewConnectionsAtATimeHaveLongHeadersDecoded`. Under the same load the flood test then passed 24 runs of 24, and that call took 13 to 97 ms.
+**Tests.** That one, and internal/api/httpd `TestFewConnectionsAtATimeHaveLongHeadersDecoded`. Under the same load the flood test then passed 24 runs of 24, and that call took 13 to 97 ms.
 
 **Cost.** Beside such a flood, a connection waits for the others once in each 4 KiB of its headers.
 

@@ -14,10 +14,10 @@ and a peer's handshake not at all. All requests drew on one pool, before their c
 
 - A connection is a stranger's until it shows a credential. Strangers have a pool of their own, in which they get only each other closed (sched/conns.go).
   The oldest of the size that holds most goes first. New ones are let in by rounds, so a flood cannot push a client out at once.
-- Headers and handshakes are charged as they arrive, for what they take once parsed (node/headers.go).
+- Headers and handshakes are charged as they arrive, for what they take once parsed (api/httpd/headers.go).
 - A request is charged until the server lets go of it: until the connection is idle or closed, or the HTTP/2 stream is closed.
 - A tenant's requests may hold three times what they leave free.
-- Relatives that were found on the way: the HTTP/2 server answers some requests without any handler, and queues answers to pings. node/http2.go follows
+- Relatives that were found on the way: the HTTP/2 server answers some requests without any handler, and queues answers to pings. api/httpd/http2.go follows
   the frames, reads nothing after a request's headers until a handler has charged for them, and charges the rest at their worst. And the page was compressed
   for each request, by a compressor that nobody paid for. Now each file is compressed once.
 
@@ -39,7 +39,7 @@ that show no credential, and larger nodes more. The metric of memory has a new `
 
 One thing broke. A refused HTTP/2 stream was charged to the share that had just refused it, which closed its connection. So the client got no 503, and every request under way
 on that connection failed: behind a proxy, other tenants' too. Now the refusal is sent, the connection takes no new stream, and those under way end as usual.
-The test is `TestARefusedStreamLeavesTheOthersOfItsConnectionAlone` (internal/node).
+The test is `TestARefusedStreamLeavesTheOthersOfItsConnectionAlone` (internal/api/httpd).
 
 And on crowded cores a flood of long headers took a node of 256 MiB to 320, or cost an honest client its connection. What strangers held was bounded, but by having each other closed they
 made 600 MB of garbage a second, which piled up whenever the collector was kept from a core. Now strangers with long headers are read in turn, no faster than fills their pool in 0.4 s.

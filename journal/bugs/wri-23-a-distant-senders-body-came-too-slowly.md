@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The window is 1 MiB. A connection still pays for 256 KiB, and for more only while that much is unread, by the frames that come and the updates that go. So a node holds as many connections as before.
 
-**Test.** internal/node: `TestADistantSendersLargestBodyArrivesInTimeOverHTTP2`, seen to fail without the fix, and `TestAConnectionPaysForAsMuchOfItsWindowAsIsUnread`.
+**Test.** internal/api/httpd: `TestADistantSendersLargestBodyArrivesInTimeOverHTTP2`, seen to fail without the fix, and `TestAConnectionPaysForAsMuchOfItsWindowAsIsUnread`.
 
 **Cost.** A connection is not read while over 256 KiB of it is unread and its tenant has no room for that. At first it was closed, which is [relays-2](relays-2-a-full-window-closed-its-connection.md). Beyond a round trip of 0.9 s, the largest body is still too slow.

@@ -44,7 +44,7 @@ var (
 	// sharing are the packages whose goroutines share state.
 	sharing = regexp.MustCompile(`^(client|internal/(access.*|api|base/.*|cluster.*|compact|delivery|health|ingest|query|rules|sched|shard|store/.*))$`)
 	// clocked are the packages whose tests start real nodes or servers, or measure time.
-	clocked = regexp.MustCompile(`^(client|cmd/.*|deploy|e2e|internal/(cluster/peer|node|sched|store/bucket)|lab/(bench|check|known|launch|s3|traffic))$`)
+	clocked = regexp.MustCompile(`^(client|cmd/.*|deploy|e2e|internal/(api/httpd|cluster/peer|node|sched|store/bucket)|lab/(bench|check|known|launch|s3|traffic))$`)
 
 	suites = map[string]suite{
 		"quick": {packages: everything},

@@ -1,4 +1,16 @@
-package node
+// Package httpd bounds the memory that clients can make an HTTP server hold, before and beside any handler.
+//
+// A server is given to Configure, and then serves the connections of a Listener. Each takes these steps:
+//
+//  1. It is accepted and charged to a sched.ConnLimiter, unless its client has already hung up.
+//  2. Its TLS handshake and its headers are charged as they arrive (headers.go).
+//  3. Each request is charged to the tenant of its credential, or refused with a 503 if that tenant's share is full.
+//  4. Under HTTP/2 its frames are followed, to charge for unread bodies and for streams that reach no handler (http2.go).
+//
+// Connections that have shown no credential share a small pool, and so can crowd out only each other.
+// A request is charged until the server has let go of it, which may be long after its handler has returned.
+// A refused stream leaves the others of its connection alone, since they may be other tenants'.
+package httpd
 
 import (
 	"context"
@@ -8,6 +20,7 @@ import (
 	"path"
 	"strings"
 	"syscall"
+	"time"
 
 	"pail/internal/base/socket"
 	"pail/internal/sched"
@@ -27,8 +40,8 @@ type connKey struct{}
 
 func connIn(ctx context.Context) *meteredConn { return ctx.Value(connKey{}).(*meteredConn) }
 
-// limitConns leaves an eighth of the process's files for peers and the bucket.
-func limitConns(scheduler *sched.Scheduler, listener net.Listener) net.Listener {
+// Listener charges the connections of a listener to a scheduler. It leaves an eighth of the process's files for peers and the bucket.
+func Listener(scheduler *sched.Scheduler, listener net.Listener) net.Listener {
 	conns := int64(math.MaxInt32)
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
@@ -50,9 +63,9 @@ func (l living) Accept() (net.Conn, error) {
 	}
 }
 
-// chargeRequests has a server charge its requests to the limiter that its connections come from.
+// Configure has a server charge its requests to the limiter that its connections come from.
 // caller returns the tenant whose credential a request has.
-func chargeRequests(server *http.Server, caller func(*http.Request) (tenant string, known bool)) error {
+func Configure(server *http.Server, caller func(*http.Request) (tenant string, known bool)) error {
 	server.Handler = charged{server.Handler, caller}
 	server.DisableGeneralOptionsHandler = true // it would answer past the charging
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
@@ -139,3 +152,6 @@ func sizeOf(r *http.Request, redirected bool) int64 {
 	}
 	return int64(size + fieldBytes*len(r.Trailer))
 }
+
+// RequestTimeout is how long a client has to send its request.
+const RequestTimeout = 30 * time.Second

@@ -1,4 +1,4 @@
-package node
+package httpd
 
 import (
 	"context"
@@ -79,7 +79,7 @@ func serveHTTP2Conn(stopping context.Context, server *http.Server, conn *tls.Con
 	}
 	h2 := &http2.Server{
 		MaxReadFrameSize: http2Frame, MaxUploadBufferPerConnection: http2Window, MaxUploadBufferPerStream: http2Window,
-		WriteByteTimeout: requestTimeout,
+		WriteByteTimeout: RequestTimeout,
 	}
 	_ = http2.ConfigureServer(own, h2)          // it fails only for a choice of ciphers
 	c.goAway = func() { _ = own.Shutdown(ctx) } // it has no listener to close, and nothing to wait for

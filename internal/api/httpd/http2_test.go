@@ -1,4 +1,4 @@
-package node
+package httpd
 
 import (
 	"bytes"
@@ -41,8 +41,8 @@ func holdRequests(t *testing.T, memory int64) *heldRequests {
 		<-h.release
 		_, _ = io.WriteString(w, "answer")
 	})}
-	require.NoError(t, chargeRequests(server, func(r *http.Request) (string, bool) { return r.Header.Get("Tenant"), true }))
-	go func() { _ = server.Serve(limitConns(sched.New(sched.Config{Memory: memory}), listener)) }()
+	require.NoError(t, Configure(server, func(r *http.Request) (string, bool) { return r.Header.Get("Tenant"), true }))
+	go func() { _ = server.Serve(Listener(sched.New(sched.Config{Memory: memory}), listener)) }()
 	t.Cleanup(func() { assert.NoError(t, server.Close()) })
 	return h
 }
@@ -152,7 +152,7 @@ func TestFewConnectionsAtATimeHaveLongHeadersDecoded(t *testing.T) {
 	client, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	defer func() { _ = client.Close() }()
-	accepted, err := limitConns(sched.New(sched.Config{Memory: 1 << 30}), listener).Accept()
+	accepted, err := Listener(sched.New(sched.Config{Memory: 1 << 30}), listener).Accept()
 	require.NoError(t, err)
 	defer func() { _ = accepted.Close() }()
 

@@ -1,4 +1,4 @@
-package node
+package httpd
 
 import (
 	"bytes"
@@ -83,9 +83,9 @@ func distantNode(t *testing.T, memory int64, oneWay time.Duration, handler http.
 	protocols := new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{Protocols: protocols, Handler: handler}
-	require.NoError(t, chargeRequests(server, func(*http.Request) (string, bool) { return "a", true }))
+	require.NoError(t, Configure(server, func(*http.Request) (string, bool) { return "a", true }))
 	listener := make(pipes)
-	go func() { _ = server.Serve(limitConns(sched.New(sched.Config{Memory: memory}), listener)) }()
+	go func() { _ = server.Serve(Listener(sched.New(sched.Config{Memory: memory}), listener)) }()
 	t.Cleanup(func() {
 		assert.NoError(t, server.Close())
 		time.Sleep(time.Minute)
