@@ -272,7 +272,7 @@ func retryOldWrites() {
 	for _, k := range d.Perm(len(books))[:min(len(books), 40)] {
 		b := books[k]
 		d := d.fork()
-		if b.Unstamped && b.Keys == "" || b.Tenant == "brief" || b.Tenant == "bulk" {
+		if b.Unstamped && b.Keys == "" || b.brief() || b.Tenant == "bulk" {
 			continue
 		}
 		wg.Go(func() {

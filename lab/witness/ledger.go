@@ -222,8 +222,8 @@ func (l *Ledger) erase(ctx context.Context, d dice) {
 		}
 	}
 	var made struct{ ID uint64 }
-	if !lying("undelete") {
-		admin(ctx, d, "POST", path, form, &made)
+	if !lying("undelete") && admin(ctx, d, "POST", path, form, &made) {
+		count("acknowledged deletions of " + l.Signal)
 	}
 	if made.ID != 0 {
 		l.liftable = append(l.liftable, made.ID)
@@ -284,7 +284,7 @@ func keepLedger(ctx context.Context, d dice, wg *sync.WaitGroup, signal string) 
 		}
 		ask(d, some(d))
 	}
-	locked(func() { atAudit = append(atAudit, func(d dice) bool { return ask(d, questions) }) })
+	locked(func() { ledgerAudits = append(ledgerAudits, func(d dice) bool { return ask(d, questions) }) })
 	count("ledgers of " + l.Signal)
 	wg.Go(func() {
 		if sleep(ctx, (deletionReach+1000)*time.Millisecond) { // now a healthy node must reject every deleted row

@@ -59,7 +59,7 @@ var (
 	auth    = flag.Bool("auth", true, "give each tenant a credential")
 	// lie shows that the checker can fail. It is off because the run then must. Set it after a change to the checker. The gain was
 	// not measured, and no journal entry covers it: see README.md here.
-	lie = flag.String("lie", "", "test the checker with any of: lose double half stale alert gap undelete")
+	lie = flag.String("lie", "", "test the checker with any of: lose double half stale alert gap undelete wide immortal past future unaudited unselected unused lossless idle")
 	// strictAcross makes a lost alert on another group's series fail the run. That bug is fixed, and no reason is recorded for its
 	// still being off: turn it on in any run. The gain was not measured. See
 	// journal/bugs/rul-1-alerts-on-another-groups-series.md.
@@ -76,7 +76,15 @@ var (
 	// ledgers checks deletions and caches of results. It is off because it adds to the load. Set it after a change to either, or to a
 	// summary or an index. See journal/outside-checks.md.
 	ledgers = flag.Int("ledgers", 0, "sets of rows of each signal that are written late, graphed again and again, and deleted in part, at once. Try 2")
-	again   = flag.String("check", "", "only check this history.json")
+	// The next six check features that few runs need. They are off because each adds to the load or the time. Turn one on after a change
+	// to what it names. See journal/outside-checks.md.
+	hotBooks  = flag.Int("sheets", 0, "books of metrics that are asked for 20 times a second, at once. The nodes must say that sheets served them. Try 2")
+	teams     = flag.Bool("teams", false, "narrow some reads and tails by a credential, a person's groups or a header, and let credentials expire")
+	backups   = flag.Int("backups", 0, "back the store up while the faults last, and in the end restore so many of those, the last one and a salvage. Try 3")
+	disks     = flag.Bool("disks", false, "give each node a --cache-dir, which the fault rot spoils")
+	selectors = flag.Bool("selectors", false, "give some books a retention of their own, by selector")
+	beside    = flag.String("beside", "", "the folder of another pail of the same format, from which half of the nodes' processes come")
+	again     = flag.String("check", "", "only check this history.json")
 
 	client  = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}}
 	began   = time.Now()
@@ -91,6 +99,7 @@ type History struct {
 	Began, Loaded, Calm, End, Done int64 // the nodes start; the load starts; the faults end; the last kill; the audit ends
 	Settled                        int64 // when the wait for alerts ended
 	Books                          []*Book
+	Backups                        []*Backup
 	Ledgers                        []*Ledger
 	Covered                        []CoveredWrite
 	Attempts                       []*Attempt
@@ -304,6 +313,9 @@ func run() {
 		must("", os.RemoveAll(filepath.Join(*dir, "bucket")))
 	}
 	history = History{Seed: *seed, Profile: *profile, Began: now(), Counts: map[string]int{}}
+	if slices.Contains(faultNames(), "loss") {
+		requireOwnNetwork()
+	}
 	go watchClock()
 	early.Store(*older != "" && !olderKnowsFormats())
 	startCluster()
@@ -312,6 +324,10 @@ func run() {
 	must(pail("retention", "--tenant", "bulk", "365d"))
 	must(pail("retention", "--tenant", "brief", fmt.Sprint(briefly/1000, "s")))
 	must(pail("retention", "--tenant", probeTenant, "365d"))
+	if *selectors && !lying("unselected") {
+		must(pail("retention", "--tenant", "brief", "--match", selected, "365d"))
+		must(pail("retention", "--tenant", "twin", "--match", selected, fmt.Sprint(briefly/1000, "s")))
+	}
 	loadRules()
 	if *herd > 0 {
 		loadHerd()
@@ -341,6 +357,13 @@ func run() {
 		if *bulk > 0 {
 			loop(90+k, func(d dice) { writeBook(load, d, &clients, signal, true) })
 		}
+	}
+	for w := range *hotBooks {
+		loop(2000+w, func(d dice) { writeHotBook(load, d, &clients) })
+	}
+	if *teams {
+		loop(6, func(d dice) { probeTeam(d); sleep(load, 500*time.Millisecond) })
+		loop(7, func(d dice) { probeExpiry(load, d) })
 	}
 	var reading atomic.Int32
 	loop(1, func(d dice) {
@@ -375,7 +398,12 @@ func run() {
 		early.Store(false)
 	}
 	awaitResumed := startResuming() // not before, since a tail may close for what an older build has flushed
+	backingUp, endBackups := context.WithCancel(load)
+	if *backups > 0 {
+		clients.Go(func() { keepBackingUp(backingUp) })
+	}
 	makeFaults(length, 10)
+	endBackups()
 	locked(func() { history.Calm = now() })
 	var sweep sync.WaitGroup
 	sweep.Go(awaitSweep)
@@ -400,13 +428,20 @@ func run() {
 	if *herd > 0 {
 		auditHerd()
 	}
-	auditProbes()
+	auditProbes(slices.Concat(atAudit, ledgerAudits))
+	auditEvents()
 	retryOldWrites()
 	awaitEnds()
 	awaitResumed()
 	text, err := pail("fsck")
 	hold("P59", err == nil, "pail fsck: %v: %.600s", err, text)
 	locked(func() { history.Done = now() })
+	if *backups > 0 {
+		for _, n := range nodes {
+			n.kill()
+		}
+		auditBackups()
+	}
 	stopCluster()
 	watching.Wait()
 	readLogs()

@@ -23,6 +23,8 @@ var (
 	early atomic.Bool
 	// atAudit are the checks that new nodes must pass again.
 	atAudit []func(d dice) (answered bool)
+	// ledgerAudits are those that a restored store must pass too.
+	ledgerAudits []func(d dice) (answered bool)
 )
 
 // newer holds a probe back while an early build could take its writes or commands.
@@ -257,9 +259,9 @@ func probeRegexps(ctx context.Context, d dice) {
 	}
 }
 
-func auditProbes() {
+func auditProbes(checks []func(dice) bool) {
 	d := newDice(9)
-	for _, check := range atAudit {
+	for _, check := range checks {
 		done := false
 		for try := 0; try < 30 && !done; try++ {
 			if done = check(d); !done {

@@ -26,7 +26,7 @@ func (l *Ledger) ask(d dice, q question, tenant string) bool {
 	if strings.HasPrefix(path, "/tempo") && !n.current.Load() {
 		return false
 	}
-	if d.oneIn(2) && (tenant == probeTenant || l.deletionsAreRead()) {
+	if d.oneIn(2) && (tenant == probeTenant || l.deletionsAreRead()) && restored.Load() == 0 {
 		level, tokens = "", strings.Join(l.tokens[tenant], ",")
 	}
 	if tenant == eraseTenant && len(l.deleted) > 0 {

@@ -17,7 +17,7 @@ func rfc3339(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3
 // askTempo makes a read of a book through Tempo's API. Its times lie between those of writes, so it does not matter which ends are included.
 func askTempo(b *Book, r *Read, j, lo, hi int) (path string, q url.Values) {
 	service := fmt.Sprintf(`resource.service.name = "b%d"`, b.Name)
-	if b.Tenant == "brief" && isTimedSearch(r) { // the spans that choose a trace may expire before its others
+	if b.brief() && isTimedSearch(r) { // the spans that choose a trace may expire before its others
 		lo, hi = 0, pages-1
 	}
 	q = url.Values{"start": {rfc3339(b.at(lo) - b.Step/2)}, "end": {rfc3339(b.at(hi) + b.Step/2)}, "spss": {"0"}}
