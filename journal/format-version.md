@@ -74,8 +74,17 @@ To fence those lanes and take their records in first would leave a paused node t
 **Slow nodes.** Several new nodes may migrate at once, and a slow one may still be at it while a quick one serves. It must not take a new default limit for [an old limit of `*`](bugs/team-2-a-limit-for-every-tenant.md).
 So a rewrite knows old bytes by themselves, and puts with If-Match, and all changes to the checkpoint share the put that raises its format.
 
-**What still knows old formats elsewhere.** Old objects are decoded where they are read, since a migration that rewrote every block would take days. The code for retries across format 3 stays, or such writes would count twice.
-The states of rules are rows, which only a serving node can read, so `rules/upgrade.go` reads the old ones.
+**What still knows old formats elsewhere.** The aim was one package. A last search of the product for commits, formats' numbers and "earlier release" found no code that only lets an old node or command go on running, and no message that names a commit.
+The object that stops the repair of format 2 moved to `migrate`, and the catalog's old envelopes into one file. The aim is not met for these, each of which would need stored rows to be rewritten, or is needed before the migration can run:
+
+| Where | What | Why it stays |
+|---|---|---|
+| `catalog/unnumbered.go`, and fields by format in `format.go` | old identities, witnesses and checkpoints | `migrate` is built on the catalog. fsck, backup and salvage read a store that is not upgraded. The wrapped identity must outlast every later change of it, or a frozen node of format 2 would commit |
+| `logs/block`, `logs/grams`, `traces`, `metrics/series` | decoders of old chunks and blocks | To rewrite every block would make the downtime days. They can go once a format demands that merges have done so |
+| `logs/inherited.go`, `shard/inherited.go`, `metrics/query/scattered.go` | rows from before format 3, under other keys | A retry of such a write would count twice. New keys would mean rewriting those blocks |
+| `logs/group/annex.go`, `logs/block/apart.go`, `Standing.MayBeOld`, `unixtime.WasTaken` | what an earlier release refused or did not derive | A write must keep its id and its groups. Copies also lie apart after a purge, in any format |
+| `rules/upgrade.go` | old states | They are rows, which only a serving node can read |
+| `deletion.checkOldRows`, `repair/lanes.go` | old rows lack some labels, and old lanes a second registration | They keep a deletion from passing over rows, and fsck from calling an old store damaged |
 
 **Tests.** Five stores of old builds are upgraded with a kill after every put, and by four racing nodes with twenty seeds. Each must leave the same objects as an undisturbed upgrade.
 

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
@@ -25,17 +24,8 @@ func encodeLabel(m Meta, body int64, footer []byte) []byte {
 	return binary.LittleEndian.AppendUint32(label, uint32(len(label)))
 }
 
-// Stop is the id of an object that is no block. It has only a label, of a version that no build reads.
-// It keeps the repair of format 2, which knows of no formats, from rebuilding the catalog of a store that has moved on.
+// Stop is the id of an object that is no block. The package migrate puts it, and whoever lists blocks passes over it.
 var Stop = ID{}
-
-// PutStop stores Stop.
-func PutStop(ctx context.Context, client *bucket.Client) error {
-	label := wire.Format{Magic: labelFormat.Magic, Version: math.MaxUint8}.Seal(func(*wire.Writer) {})
-	object := binary.LittleEndian.AppendUint32(label, uint32(len(label)))
-	_, err := client.Put(ctx, Stop.Key(), append(object, make([]byte, 8)...), bucket.Condition{}) // and an empty footer
-	return err
-}
 
 // Describe returns the Meta of a stored block from the block alone, but for its
 // Weight. It reads only the trailer, and does not verify the body.

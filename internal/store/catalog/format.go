@@ -13,14 +13,8 @@ import (
 	"pail/internal/store/segment"
 )
 
-var (
-	// checkpointFormat begins with the store's Format, as every later version must.
-	checkpointFormat = wire.Format{Magic: "PailCat", Version: 6}
-	// Before FormatNumbered, the version said whether a checkpoint ended in a clock, or in a lag and perhaps a clock.
-	plainFormat   = wire.Format{Magic: "PailCat", Version: 3}
-	clockedFormat = wire.Format{Magic: "PailCat", Version: 4}
-	laggingFormat = wire.Format{Magic: "PailCat", Version: 5}
-)
+// checkpointFormat begins with the store's Format, as every later version must.
+var checkpointFormat = wire.Format{Magic: "PailCat", Version: 6}
 
 // Encode returns the checkpoint as an object, without its pages.
 func (c *Checkpoint) Encode() []byte {
@@ -80,12 +74,7 @@ func decodeCheckpoint(object []byte) (*Checkpoint, error) {
 	if _, halted := unhalt(object); halted {
 		return c, errHalted
 	}
-	format := checkpointFormat
-	for _, old := range []wire.Format{plainFormat, clockedFormat, laggingFormat} {
-		if old.Begins(object) {
-			format = old
-		}
-	}
+	format := envelopeOf(object)
 	c.Unnumbered = format != checkpointFormat
 	err := format.Open(object, func(r *wire.Reader) {
 		c.Format = FormatUnnumbered

@@ -25,11 +25,8 @@ const (
 // SpareStoreKey holds a copy of the identity. It is in a folder, since whatever takes the keys at the bucket's top takes the witness too.
 const SpareStoreKey = "catalog/store"
 
-var (
-	// storeFormat begins with the store's Format, as every later version must.
-	storeFormat           = wire.Format{Magic: "PailStore", Version: 4}
-	unnumberedStoreFormat = wire.Format{Magic: "PailStore", Version: 3}
-)
+// storeFormat begins with the store's Format, as every later version must.
+var storeFormat = wire.Format{Magic: "PailStore", Version: 4}
 
 // ErrNoStore means that nothing has made a store in the bucket yet.
 var ErrNoStore = errors.New("the bucket holds no store")
@@ -107,14 +104,6 @@ func (s Store) object() []byte {
 	return identity
 }
 
-// wrapped returns an identity that the unnumbered builds take for another store's.
-func (s Store) wrapped(identity []byte) []byte {
-	return unnumberedStoreFormat.Seal(func(w *wire.Writer) {
-		w.Fixed(^s.ID)
-		w.Bytes(identity)
-	})
-}
-
 func decodeIdentity(object []byte) (s Store, err error) {
 	if unnumberedStoreFormat.Begins(object) {
 		err = unnumberedStoreFormat.Open(object, func(r *wire.Reader) { s = decodeUnnumberedStore(r) })
@@ -132,10 +121,6 @@ func decodeIdentity(object []byte) (s Store, err error) {
 func (s Store) encode(w *wire.Writer) {
 	w.Fixed(s.ID)
 	w.Bytes(s.Secret)
-}
-
-func decodeUnnumberedStore(r *wire.Reader) Store {
-	return Store{ID: r.Fixed(), Secret: r.Bytes(), Format: FormatUnnumbered, Upgraded: true}
 }
 
 // Create makes a store in the bucket, unless there is one. Any number of nodes

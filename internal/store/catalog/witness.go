@@ -15,10 +15,7 @@ import (
 // object was deleted. It is outside the catalog's folder so as not to share its fate.
 const WitnessKey = "witness"
 
-var (
-	witnessFormat           = wire.Format{Magic: "PailWitness", Version: 2}
-	unnumberedWitnessFormat = wire.Format{Magic: "PailWitness", Version: 1}
-)
+var witnessFormat = wire.Format{Magic: "PailWitness", Version: 2}
 
 // witness is what was found at WitnessKey.
 type witness struct {

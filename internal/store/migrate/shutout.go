@@ -3,11 +3,14 @@ package migrate
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"pail/internal/base/round"
+	"pail/internal/base/wire"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -83,7 +86,7 @@ func (m Migration) ShutOut(ctx context.Context, store catalog.Store, running fun
 		return err
 	}
 	if stored.Upgraded {
-		if err := block.PutStop(ctx, client); err != nil {
+		if err := putStop(ctx, client); err != nil {
 			return err
 		}
 	}
@@ -100,11 +103,19 @@ func (m Migration) ShutOut(ctx context.Context, store catalog.Store, running fun
 
 func (m Migration) shutOutWriters(ctx context.Context, c *catalog.Catalog, to catalog.Format) error {
 	if to == catalog.FormatNumbered {
-		if err := block.PutStop(ctx, m.Client); err != nil {
+		if err := putStop(ctx, m.Client); err != nil {
 			return err
 		}
 	}
 	return fenceOldLanes(ctx, c)
+}
+
+// putStop is step 4. Its object has only a label, of a version that no build reads, with its length and an empty footer.
+func putStop(ctx context.Context, client *bucket.Client) error {
+	label := wire.Format{Magic: "PailLabel", Version: math.MaxUint8}.Seal(func(*wire.Writer) {})
+	object := binary.LittleEndian.AppendUint32(label, uint32(len(label)))
+	_, err := client.Put(ctx, block.Stop.Key(), append(object, make([]byte, 8)...), bucket.Condition{})
+	return err
 }
 
 // fenceOldLanes settles the commits of the old nodes that had read the identity just before it rose.
