@@ -73,4 +73,4 @@ The readers were a credential, a person in one group, a person in several, and a
 Each asked 190 questions with strong reads while the sender went on. All answers were equal, in one round with nodes killed and paused and in one after all had restarted. So was a streamed remote read of everything.
 It found [two](bugs/narrow-1-a-dotted-name-hid-only-spans.md) [leaks](bugs/narrow-2-metadata-of-a-similar-name.md), neither of which needs large data.
 
-A sign-in worked with `oidc-provider` 9, which is not ours. It gave no refresh token, since it wants `prompt=consent` beside `offline_access`, and Pail does not send that.
+A sign-in worked with `oidc-provider` 9, which is not ours. It gave no refresh token, since it wants `prompt=consent` beside `offline_access`, which Pail did not send. It does now, as section 11 of OpenID Connect Core 1.0 demands; that has not been tried with the same issuer again.

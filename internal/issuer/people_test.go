@@ -328,3 +328,15 @@ func BenchmarkToken(b *testing.B) {
 		}
 	})
 }
+
+func TestASignInAsksForConsentOnlyIfItAsksForOfflineAccess(t *testing.T) {
+	t.Parallel()
+	settings := settingsAt(issuertest.Start(t).URL)
+	i := newIssuer(t.Context(), settings.URL)
+	for scope, asks := range map[string]bool{"groups": false, "offline_access": true} {
+		settings.Scopes = []string{scope}
+		d, err := i.Begin(t.Context(), &settings, "https://pail.example.com/")
+		require.NoError(t, err)
+		assert.Equal(t, asks, strings.Contains(d.URL, "prompt=consent"), d.URL)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -65,7 +66,11 @@ func (i *Issuer) Begin(ctx context.Context, s *access.Issuer, redirect string) (
 		return Departure{}, err
 	}
 	d := Departure{State: rand.Text(), Verifier: oauth2.GenerateVerifier()}
-	d.URL = config.AuthCodeURL(d.State, oauth2.S256ChallengeOption(d.Verifier), oidc.Nonce(nonceOf(d.Verifier)))
+	options := []oauth2.AuthCodeOption{oauth2.S256ChallengeOption(d.Verifier), oidc.Nonce(nonceOf(d.Verifier))}
+	if slices.Contains(config.Scopes, oidc.ScopeOfflineAccess) { // an issuer may otherwise ignore that scope: OpenID Connect Core 1.0, section 11
+		options = append(options, oauth2.SetAuthURLParam("prompt", "consent"))
+	}
+	d.URL = config.AuthCodeURL(d.State, options...)
 	return d, nil
 }
 
