@@ -28,6 +28,8 @@ type accessCommand struct {
 	Group  groupCommand        `cmd:"" help:"Give rights to one of the issuer's groups, or take them away."`
 	Off    accessOffCommand    `cmd:"" help:"Revoke every credential, group and issuer, and turn authentication off."`
 	Limit  accessLimitCommand  `cmd:"" help:"Set a tenant's limits. Those not given stay as they are, and 0 removes one."`
+
+	Alertmanager alertmanagerCommand `cmd:"" help:"Give a tenant its own Alertmanagers, or take them away."`
 }
 
 type accessListCommand struct{ inspectFlags }

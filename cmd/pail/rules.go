@@ -94,7 +94,7 @@ func (c *rulesCheckCommand) read() (texts map[string][]byte, all []*rules.Group,
 
 func (c *rulesCheckCommand) Run() error {
 	_, groups, err := c.read()
-	warnOfRules(rules.Checked(groups).Warnings(nil, nil))
+	warnOfRules(rules.Checked(groups).Warnings(nil, ""))
 	return err
 }
 
@@ -119,13 +119,26 @@ func (c *rulesLoadCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if cat, err := catalog.Open(ctx, client); err == nil {
-			warnOfRules(loaded.Warnings(cat.Current(), cat.Roster()))
+		if cp, undelivered, err := c.prospects(ctx, client); err == nil {
+			warnOfRules(loaded.Warnings(cp, undelivered))
 		} else {
-			warnOfRules(append(loaded.Warnings(nil, nil), fmt.Sprint("the rules are stored, but it is not known whether a node has an Alertmanager: ", err)))
+			warnOfRules(append(loaded.Warnings(nil, ""), fmt.Sprint("the rules are stored, but it is not known whether a node has an Alertmanager: ", err)))
 		}
 		return nil
 	})
+}
+
+// prospects returns the store's checkpoint, and why nobody is told of the tenant's alerts, if that is so.
+func (c *rulesLoadCommand) prospects(ctx context.Context, client *bucket.Client) (_ *catalog.Checkpoint, undelivered string, err error) {
+	cat, err := catalog.Open(ctx, client)
+	if err != nil {
+		return nil, "", err
+	}
+	policy, err := access.Load(ctx, client)
+	if len(policy.Alertmanagers[c.Tenant].URLs) == 0 {
+		undelivered = rules.Undelivered(cat.Roster())
+	}
+	return cat.Current(), undelivered, err
 }
 
 type rulesListCommand struct{ libraryFlags }

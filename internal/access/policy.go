@@ -63,6 +63,8 @@ type Policy struct {
 	// Issuer, unless it is nil, vouches for people. Each has the tenants and rights of the Groups that their token names.
 	Issuer *Issuer      `json:"issuer,omitempty"`
 	Groups []Credential `json:"groups,omitempty"`
+	// Alertmanagers are by tenant.
+	Alertmanagers map[string]Alertmanagers `json:"alertmanagers,omitempty"`
 
 	// revoked is all that is known to be revoked, and listed is what the stored policy itself knew of.
 	revoked, listed revocations

@@ -27,6 +27,11 @@ func AccessOf(p access.Policy) Access {
 		p.Issuer = new(*p.Issuer)
 		p.Issuer.ClientSecret = ""
 	}
+	p.Alertmanagers = maps.Clone(p.Alertmanagers)
+	for tenant, set := range p.Alertmanagers {
+		p.Alertmanagers[tenant] = set.Shown()
+	}
+	maps.DeleteFunc(p.Alertmanagers, func(_ string, set access.Alertmanagers) bool { return len(set.URLs) == 0 })
 	return Access(p)
 }
 
@@ -56,6 +61,12 @@ func (a Access) WriteText(out io.Writer) error {
 		p.Line("\nThe limits of * hold wherever a tenant has none of its own.")
 	} else {
 		p.Line("(any other)\t-\t-\t-")
+	}
+	if len(a.Alertmanagers) > 0 {
+		p.Line("\nTENANT\tITS OWN ALERTMANAGERS")
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(a.Alertmanagers)) {
+		p.Line("%s\t%s", tenant, strings.Join(a.Alertmanagers[tenant].URLs, " "))
 	}
 	return p.Flush()
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"pail/internal/access"
 	"pail/internal/base/outgoing"
 )
 
@@ -33,21 +34,23 @@ const (
 
 // Alertmanager is a receiver of alerts that speaks Alertmanager's API, version 2.
 type Alertmanager struct {
-	url, status *url.URL
-	client      *http.Client
-	sends       tenantLocks
-	holds       sync.Map    // a knownHold for each tenant, since a proxy may give each an Alertmanager of its own
-	starts      sync.Map    // a knownStart for each tenant
-	hidesStart  atomic.Bool // its last answer did not say when it started
-	asking      lock
-	warnOnce    sync.Once // of a status that cannot be read
+	base *url.URL
+	// name is what may be shown of that.
+	name       string
+	client     *http.Client
+	sends      tenantLocks
+	holds      sync.Map    // a knownHold for each tenant, since a proxy may give each an Alertmanager of its own
+	starts     sync.Map    // a knownStart for each tenant
+	hidesStart atomic.Bool // its last answer did not say when it started
+	asking     lock
+	warnOnce   sync.Once // of a status that cannot be read
 }
 
 // NewAlertmanager takes a base URL, which may hold a user and a password.
 func NewAlertmanager(base string) (*Alertmanager, error) {
-	u, err := url.Parse(base)
-	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return nil, errors.New("an Alertmanager's URL must be like http://host:9093")
+	u, err := access.ParseAlertmanager(base)
+	if err != nil {
+		return nil, err
 	}
 	transport := outgoing.Brief.Transport()
 	transport.MaxConnsPerHost = maxSends
@@ -55,7 +58,7 @@ func NewAlertmanager(base string) (*Alertmanager, error) {
 	transport.IdleConnTimeout = 2 * resendEvery
 	client := outgoing.Client(transport, sendTimeout)
 	client.CheckRedirect = sameMethod
-	return &Alertmanager{url: u.JoinPath("api/v2/alerts"), status: u.JoinPath("api/v2/status"), client: client, asking: newLock(1)}, nil
+	return &Alertmanager{base: u, name: access.Origin(base), client: client, asking: newLock(1)}, nil
 }
 
 // Through has m make its requests by another transport, and returns m. Call it before m is used.
@@ -139,17 +142,7 @@ func (m *Alertmanager) post(ctx context.Context, tenant string, alerts []Alert, 
 
 // postList returns the time of the reply, which is zero if it has none.
 func (m *Alertmanager) postList(ctx context.Context, tenant string, list []notification) (replied time.Time, err error) {
-	body, err := json.Marshal(list)
-	if err != nil {
-		return replied, err
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, m.url.String(), bytes.NewReader(body))
-	if err != nil {
-		return replied, err
-	}
-	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set("X-Scope-OrgID", tenant)
-	response, err := m.client.Do(request)
+	response, err := m.call(ctx, tenant, http.MethodPost, "alerts", list)
 	if err != nil {
 		return replied, err
 	}
@@ -158,18 +151,48 @@ func (m *Alertmanager) postList(ctx context.Context, tenant string, list []notif
 	return replied, m.errorIn(response)
 }
 
+// call makes a request of the API for a tenant. It sends a value as JSON, unless that is nil.
+func (m *Alertmanager) call(ctx context.Context, tenant, method, path string, value any) (*http.Response, error) {
+	var body io.Reader
+	if value != nil {
+		encoded, err := json.Marshal(value)
+		if err != nil {
+			return nil, err
+		}
+		body = bytes.NewReader(encoded)
+	}
+	request, err := http.NewRequestWithContext(ctx, method, m.base.JoinPath("api/v2", path).String(), body)
+	if err != nil {
+		return nil, m.withoutURL(err)
+	}
+	if value != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	request.Header.Set("X-Scope-OrgID", tenant)
+	response, err := m.client.Do(request)
+	return response, m.withoutURL(err)
+}
+
+// withoutURL takes from an error of the client all of the URL that may be a secret.
+func (m *Alertmanager) withoutURL(err error) error {
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		failed.URL = m.name
+	}
+	return err
+}
+
 func (m *Alertmanager) errorIn(response *http.Response) error {
 	said, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
 	page := len(said) > 0 && strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") // which only a proxy sends
 	switch {
 	case response.StatusCode == http.StatusBadRequest && !page:
-		return fmt.Errorf("%s %w: %w", m.url.Redacted(), errSomeInvalid, invalidAlerts(said))
+		return fmt.Errorf("%s %w: %w", m.name, errSomeInvalid, invalidAlerts(said))
 	case response.StatusCode == http.StatusRequestEntityTooLarge:
-		return fmt.Errorf("%s %w", m.url.Redacted(), errTooLarge)
+		return fmt.Errorf("%s %w", m.name, errTooLarge)
 	case response.StatusCode/100 != 2:
-		return fmt.Errorf("%s answered %s: %s", m.url.Redacted(), response.Status, said)
+		return fmt.Errorf("%s answered %s: %s", m.name, response.Status, said)
 	case page:
-		return fmt.Errorf("%s answered with a web page, as Alertmanager never does", m.url.Redacted())
+		return fmt.Errorf("%s answered with a web page, as Alertmanager never does", m.name)
 	}
 	return nil
 }

@@ -167,7 +167,7 @@ func TestAClockThatIsSetBackHoldsNeitherRulesNorEnds(t *testing.T) {
 		until(t0, 100)
 		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
 
-		waiting := r.newRuler().newRunner(g)
+		waiting := r.newRuler().newRunner(g, destination{})
 		waiting.RetryWait, waiting.restored = SendersRetry, []respite{{1, left.state.SenderAt}}
 		assert.Equal(r.t, plus(t0, 150).UnixMilli(), waiting.respites()[0].Until)
 	})

@@ -209,7 +209,7 @@ func (r *runner) doubtReceipts(g *Group, s *state) {
 // keepFiring repeats the alerts that a record shows as announced, and sends the ends that it owes, while the runner cannot take the group over.
 func (r *runner) keepFiring(ctx context.Context, g *Group) {
 	found, err := r.records().read(ctx, g, "")
-	if err != nil || found.state == nil {
+	if err != nil || found.state == nil || !r.takeReceipts(g, &found.contents) {
 		return
 	}
 	r.doubtReceipts(g, found.state)
@@ -223,6 +223,7 @@ func (r *runner) keepFiring(ctx context.Context, g *Group) {
 func (r *runner) adopt(g *Group, found record) {
 	found.state = found.state.clone()
 	s := found.state
+	r.takeReceipts(g, &found.contents) // if it cannot, the runner is redirected, and takes no further step
 	if r.state == nil {
 		r.doubtReceipts(g, s)
 		s.resumeReplays(g)

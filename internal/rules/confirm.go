@@ -194,7 +194,7 @@ func (r *runner) waitForPredecessors(ctx context.Context, p *parcel, g *Group) e
 				continue
 			}
 			if hold > defaultHold {
-				hold = min(hold, r.Alertmanagers[p.to].longestHold(ctx, g.Tenant))
+				hold = min(hold, r.to.alertmanagers[p.to].longestHold(ctx, g.Tenant))
 			}
 			if had < hold {
 				until[a.Labels.Hash()] = now.Add(min(hold-had, resendEvery)).UnixMilli()

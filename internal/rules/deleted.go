@@ -42,7 +42,7 @@ func (r *Ruler) admitGroups(tenant string) error {
 			ending++
 		}
 	}
-	if most := min(roomForRunners(r.Memory)/endingPart/r.runnerBytes(), maxDeleted/2); ending > most {
+	if most := min(roomForRunners(r.Memory)/endingPart/destination{alertmanagers: r.Alertmanagers}.runnerBytes(), maxDeleted/2); ending > most {
 		return refusal.Busy.Errorf("%d of the tenant's deleted groups have yet to end on this node, which passes the limit of %d: add groups once they have, or raise --memory", ending, most)
 	}
 	return nil

@@ -14,17 +14,17 @@ import (
 	"pail/internal/base/round"
 )
 
-// deliver keeps one Alertmanager up to date until ctx ends, or the runner is dismissed and has nothing to retract.
+// deliver keeps one Alertmanager up to date until ctx ends, or the runner is redirected, or is dismissed and has nothing to retract.
 // It never holds up an evaluation, or another Alertmanager.
 func (r *runner) deliver(ctx context.Context, to int) {
-	for retry, patience := firstRetry, askWait; ctx.Err() == nil; {
+	for retry, patience := firstRetry, askWait; ctx.Err() == nil && !r.isRedirected(); {
 		posted := r.outbox.posted.Next()
 		nextLook := r.retract(ctx, to)
 		if r.moved.Load() && r.lastWords[to].isEmpty() {
 			return
 		}
 		if r.outbox.needsLongHold(to, r.latestNow()) {
-			r.outbox.limitHolds(to, r.Alertmanagers[to].longestHold(ctx, r.group.Load().Tenant))
+			r.outbox.limitHolds(to, r.to.alertmanagers[to].longestHold(ctx, r.group.Load().Tenant))
 		}
 		r.findRestart(ctx, to, r.outbox.inherited(to, r.latestNow()))
 		etag := r.outbox.postedETag()
@@ -33,6 +33,8 @@ func (r *runner) deliver(ctx context.Context, to int) {
 			round.Wait(ctx, posted, min(wait, nextLook))
 		} else if err := r.sendUnlessRestarted(ctx, parcel{to, alerts, etag, patience}); err == nil {
 			retry, patience = firstRetry, askWait
+		} else if errors.Is(err, errWithheld) {
+			round.Wait(ctx, posted, askWait)
 		} else if errors.Is(err, errUnconfirmed) {
 			round.Wait(ctx, posted, patience)
 			patience = min(patience+firstRetry, sendTimeout) // or a bucket that stays slow would let no alert end
@@ -56,7 +58,11 @@ func (r *runner) send(ctx context.Context, to int, alerts []Alert) (err error) {
 				break
 			}
 		}
-		err = worse(err, r.sendBatch(ctx, to, alerts[:n]))
+		batch, unsure := r.mayTell(to, alerts[:n])
+		if len(batch) > 0 {
+			err = worse(err, r.sendBatch(ctx, to, batch))
+		}
+		err = worse(err, unsure)
 		alerts = alerts[n:]
 	}
 	if errors.Is(err, errUnreachable) {
@@ -100,7 +106,7 @@ func (r *runner) sendBatch(ctx context.Context, to int, batch []Alert) error {
 // offer sends one batch, and notes if it was accepted.
 func (r *runner) offer(ctx context.Context, to int, batch []Alert) error {
 	g := r.group.Load()
-	err := r.Alertmanagers[to].notifyAt(ctx, g.Tenant, r.External.describe(g, batch), r.latestNow)
+	err := r.to.alertmanagers[to].notifyAt(ctx, g.Tenant, r.External.describe(g, batch), r.latestNow)
 	r.lastWords[to].note(batch, err == nil || errors.Is(err, errSomeInvalid), r.latestNow())
 	switch {
 	case err == nil:
@@ -163,7 +169,7 @@ func (o *outbox) rejected(name string, err error, now time.Time) {
 // noteDelivery puts in a pass what Alertmanagers have accepted and rejected.
 func (r *runner) noteDelivery(p *pass) {
 	s, room := p.state, r.endRoom.hasRoom()
-	if len(r.Alertmanagers) > 0 {
+	if len(r.to.alertmanagers) > 0 {
 		r.outbox.followClock(s, time.UnixMilli(p.now))
 		s.SenderAt = p.now
 		r.outbox.writeOffUntold(p)

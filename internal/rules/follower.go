@@ -147,7 +147,7 @@ func (r *runner) followLate(g *Group, due int64) {
 		return
 	}
 	r.following.busy = true
-	f := follower{store: r.store, group: g, contents: r.contents, due: due, retention: retentionOf(r.Members.Current(), g), alertmanagers: r.Alertmanagers}
+	f := follower{store: r.store, group: g, contents: r.contents, due: due, retention: retentionOf(r.Members.Current(), g), alertmanagers: r.to.alertmanagers}
 	f.records, f.others = r.records(), map[*Group]contents{g: r.contents}
 	r.startFollowers(func(ctx context.Context) {
 		t := &report{cursors: map[string]cursors{}, findings: map[string][]finding{}, failed: map[string][]loss{}}

@@ -107,18 +107,13 @@ type alertmanagerStatus struct {
 }
 
 func (m *Alertmanager) readStatus(ctx context.Context, tenant string) (status alertmanagerStatus, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.status.String(), nil)
-	if err != nil {
-		return status, err
-	}
-	request.Header.Set("X-Scope-OrgID", tenant)
-	response, err := m.client.Do(request)
+	response, err := m.call(ctx, tenant, http.MethodGet, "status", nil)
 	if err != nil {
 		return status, err
 	}
 	defer func() { _ = response.Body.Close() }()
 	if response.StatusCode != http.StatusOK {
-		return status, fmt.Errorf("%s answered %s", m.status.Redacted(), response.Status)
+		return status, fmt.Errorf("%s answered %s", m.name, response.Status)
 	}
 	err = json.NewDecoder(io.LimitReader(response.Body, maxStatusBytes)).Decode(&status)
 	return status, err

@@ -17,7 +17,7 @@ import (
 
 // sendUnlessRestarted sends alerts, unless the Alertmanager has forgotten one whose end is among them. Others are then due.
 func (r *runner) sendUnlessRestarted(ctx context.Context, p parcel) error {
-	to, alerts, m := p.to, p.alerts, r.Alertmanagers[p.to]
+	to, alerts, m := p.to, p.alerts, r.to.alertmanagers[p.to]
 	ends := r.outbox.youngEnds(to, alerts, r.latestNow())
 	lost, sure := r.findRestart(ctx, to, ends)
 	if lost || !sure && m.hidesStart.Load() && r.outbox.doubtInherited(to, r.orphans(ends), r.latestNow()) {
@@ -33,7 +33,7 @@ func (r *runner) sendUnlessRestarted(ctx context.Context, p parcel) error {
 	// It may have come back between the two requests.
 	if _, sure := r.findRestart(ctx, to, ends); !sure && ctx.Err() == nil {
 		m.warnOnce.Do(func() {
-			r.Log.Warn("Alertmanager does not say when it started, so a short alert is lost if it restarts unseen: let its status through", "url", m.status.Redacted())
+			r.Log.Warn("Alertmanager does not say when it started, so a short alert is lost if it restarts unseen: let its status through", "url", m.name)
 		})
 	}
 	return nil
@@ -42,7 +42,7 @@ func (r *runner) sendUnlessRestarted(ctx context.Context, p parcel) error {
 // noteHidden has the young ends in a batch written off, if the Alertmanager has taken it between two failures of its status. One failure
 // may only mean that it was down. This must come before the receipts, or a state could drop the ends and write nothing off.
 func (r *runner) noteHidden(ctx context.Context, to int, batch []Alert) {
-	m, tenant := r.Alertmanagers[to], r.group.Load().Tenant
+	m, tenant := r.to.alertmanagers[to], r.group.Load().Tenant
 	if !m.startOf(tenant).withheld.Load() {
 		return
 	}
@@ -59,7 +59,7 @@ func (r *runner) findRestart(ctx context.Context, to int, alerts []Alert) (lost,
 	if len(alerts) == 0 {
 		return false, true
 	}
-	started := r.Alertmanagers[to].startedAt(ctx, r.group.Load().Tenant)
+	started := r.to.alertmanagers[to].startedAt(ctx, r.group.Load().Tenant)
 	return r.outbox.restarted(to, alerts, started), !started.IsZero()
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,8 +51,10 @@ type Config struct {
 	// Shut, unless it is nil, reports whether the node refuses all clients, though rules can still commit.
 	Shut func() bool
 	// PeerIsShut, unless it is nil, asks another member the same.
-	PeerIsShut    func(context.Context, catalog.Member) bool
+	PeerIsShut func(context.Context, catalog.Member) bool
+	// Alertmanagers are for the tenants that the Policy, which may be nil, gives none of their own.
 	Alertmanagers []*Alertmanager
+	Policy        Policy
 	External      External
 	RetryWait     time.Duration  // the longest that rules wait for senders after an outage
 	Memory        int64          // for the results of rules
@@ -63,14 +66,16 @@ type Config struct {
 // Ruler shows any tenant's rules and, while Run runs, evaluates this node's share of them.
 type Ruler struct {
 	Config
-	store       store
-	meters      meters
-	shown       shownStates
-	bucketClock bucketClock
-	stalls      atomic.Int64 // of the store, that any group has met
-	outage      outage
-	deletions   deletionLog
-	started     time.Time
+	store        store
+	meters       meters
+	shown        shownStates
+	bucketClock  bucketClock
+	stalls       atomic.Int64 // of the store, that any group has met
+	outage       outage
+	deletions    deletionLog
+	started      time.Time
+	destinations destinations
+	ownTransport http.RoundTripper // to tenants' own Alertmanagers, if it is not the usual one
 	// Alerts have a budget of their own, so that no recording rule can keep one from firing.
 	series, alerts, ends *budget
 	runners              *budget
@@ -154,6 +159,7 @@ func NewRuler(cfg Config) *Ruler {
 		ends:    newBudget("resolved alerts", max(cfg.Memory/16, 2*maxAlertBytes), cfg.Account).withFloor(),
 	}
 	r.outage.asking = newLock(1)
+	r.destinations.byTenant = map[string]destination{}
 	cfg.Library.admitGroups = r.admitGroups
 	return r
 }
@@ -194,12 +200,14 @@ func (r *Ruler) Run(ctx context.Context) {
 		}
 	})
 	runners := map[groupKey]*runner{}
+	reporters := map[*Alertmanager]context.CancelFunc{}
 	for ctx.Err() == nil {
-		changed, polled := r.Members.Changed(), r.polled.Next()
+		changed, polled, set := r.Members.Changed(), r.polled.Next(), r.policyChanged()
+		r.reportStallsToOwn(ctx, &running, reporters)
 		r.deletions.follow(r.Members)
 		for _, n := range r.assign(runners) {
 			running.Go(func() {
-				defer r.runners.force(n.group.Load().Tenant, -r.runnerBytes())
+				defer r.runners.force(n.group.Load().Tenant, -n.to.runnerBytes())
 				n.run(ctx)
 			})
 		}
@@ -207,6 +215,7 @@ func (r *Ruler) Run(ctx context.Context) {
 		select {
 		case <-changed:
 		case <-polled:
+		case <-set:
 		case <-ctx.Done():
 		}
 	}
@@ -323,6 +332,9 @@ func (r *Ruler) assign(runners map[groupKey]*runner) (added []*runner) {
 		present[g.key] = g
 	}
 	for key, n := range runners {
+		if n.isRedirected() {
+			n.makeWay(present[key])
+		}
 		if n.finished.Load() || n.moved.Load() || !n.follow(present, members) {
 			n.dismiss()
 			delete(runners, key)
@@ -336,11 +348,15 @@ func (r *Ruler) assign(runners map[groupKey]*runner) (added []*runner) {
 		if runners[key] != nil || g.isOver(g.local.progress.Load()) || !own && stall == nil {
 			continue
 		}
-		if !r.runners.take(g.Tenant, r.runnerBytes()) {
+		to := r.destinationOf(g.Tenant)
+		if !r.runners.take(g.Tenant, to.runnerBytes()) {
 			crowded = append(crowded, g)
 			continue
 		}
-		n := r.newRunner(g)
+		n := r.newRunner(g, to)
+		if to.isLost() {
+			r.Log.Error(lostSetting, "tenant", g.Tenant, "file", g.File, "group", g.Name)
+		}
 		if !own {
 			n.standsIn.Store(stall)
 			r.Log.Warn("taking up a rule group that its node does not evaluate", "tenant", g.Tenant, "file", g.File, "group", g.Name)
@@ -353,7 +369,20 @@ func (r *Ruler) assign(runners map[groupKey]*runner) (added []*runner) {
 	return added
 }
 
-func (r *Ruler) runnerBytes() int64 { return runnerBytes + courierBytes*int64(len(r.Alertmanagers)) }
+func (d destination) runnerBytes() int64 {
+	return runnerBytes + courierBytes*int64(len(d.alertmanagers))
+}
+
+// makeWay dismisses a runner that is redirected, so that the node starts another for its group, which may be nil.
+func (r *runner) makeWay(g *Group) {
+	if stall := r.standsIn.Load(); stall != nil && g != nil {
+		g.local.stalled.Store(stall)
+	}
+	if stop := r.stopSending.Load(); stop != nil {
+		(*stop)()
+	}
+	r.dismiss()
+}
 
 // noteCrowded notes the groups that have found no room. A standby may have room for them.
 func (r *Ruler) noteCrowded(groups []*Group) {

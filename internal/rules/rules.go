@@ -7,7 +7,7 @@
 //  2. It makes the evaluations that are due, in memory (pass.go). Their times follow from the group's texts alone (schedule.go).
 //  3. It replaces the record. After any error it reads that back, and goes on from whatever is there.
 //  4. It publishes: it commits the samples with a state line, which is a copy of the record's state (lines.go).
-//  5. It sends Alertmanagers what they are owed (outbox.go). Their receipts go in the next record.
+//  5. It sends Alertmanagers what they are owed (outbox.go). Their receipts go in the next record. A tenant may have its own (destination.go).
 //
 // A node that takes a group over reads the record, and resumes at step 4. So who evaluates a group is only a matter of cost
 // (standby.go). A quiet pass, which changes no alert and gives no sample, only checks in step 3 that the record is unchanged.

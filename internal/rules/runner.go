@@ -52,6 +52,9 @@ type runner struct {
 	tried       atomic.Int64 // the stamp of the last state that it tried to commit
 	// notReplayed counts its alerting rules that have no followers, and failing all whose last evaluation failed.
 	notReplayed, failing atomic.Int64
+	to                   destination
+	withheldAt           atomic.Int64 // since when it has kept alerts back for want of the policy, or 0
+	stopSending          atomic.Pointer[context.CancelFunc]
 	outbox               outbox
 	lastWords            []lastWords // for each Alertmanager
 	following            following
@@ -78,11 +81,11 @@ type runner struct {
 	rooms
 }
 
-func (r *Ruler) newRunner(g *Group) *runner {
-	n := &runner{Ruler: r, store: r.storeOf(g), outbox: newOutbox(len(r.Alertmanagers))}
+func (r *Ruler) newRunner(g *Group, to destination) *runner {
+	n := &runner{Ruler: r, store: r.storeOf(g), to: to, outbox: newOutbox(len(to.alertmanagers))}
 	n.rooms = rooms{r.series.account(g.Tenant), r.alerts.account(g.Tenant), r.ends.account(g.Tenant)}
 	n.outbox.node = r.Node
-	n.lastWords = make([]lastWords, len(r.Alertmanagers))
+	n.lastWords = make([]lastWords, len(to.alertmanagers))
 	n.grace.stalls = r.stalls.Load()
 	n.dueAt.Store(r.now().UnixMilli())
 	n.edit(g)
@@ -123,6 +126,9 @@ func (r *runner) dismiss() {
 
 // run returns when ctx ends, or when a group that is deleted or has moved has nothing left to say.
 func (r *runner) run(ctx context.Context) {
+	sending, stopSending := context.WithCancel(ctx)
+	defer stopSending()
+	r.stopSending.Store(&stopSending)
 	var couriers, helpers sync.WaitGroup
 	defer couriers.Wait()
 	defer r.dismiss()
@@ -134,8 +140,8 @@ func (r *runner) run(ctx context.Context) {
 	defer stop()
 	r.startFollowers = func(follow func(context.Context)) { helpers.Go(func() { follow(evaluating) }) }
 	r.startCouriers = sync.OnceFunc(func() {
-		for i := range r.Alertmanagers {
-			couriers.Go(func() { r.deliver(ctx, i) })
+		for i := range r.to.alertmanagers {
+			couriers.Go(func() { r.deliver(sending, i) })
 		}
 	})
 	for retry := firstRetry; ctx.Err() == nil; {
@@ -271,6 +277,9 @@ func (r *runner) step(ctx context.Context, g *Group, memory *passMemory) error {
 			r.keepFiring(ctx, g)
 		}
 		return err
+	}
+	if r.isRedirected() {
+		return errWaiting // for Run to replace it
 	}
 	if r.isReplaced(g, r.state) {
 		g.local.yielded.Store(true)

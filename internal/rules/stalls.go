@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -38,8 +39,9 @@ type stall struct {
 	dueAt int64
 }
 
-// overdue returns the groups that are late by blindAfter. One without a name stands for all of a tenant whose rules cannot be read.
-func (r *Ruler) overdue() []stall {
+// overdue returns the groups that are late by blindAfter, or have kept alerts back for so long since the node is not sure of the policy.
+// One without a name stands for all of a tenant whose rules cannot be read.
+func (r *Ruler) overdue(sure bool) []stall {
 	d, now := cmp.Or(r.duties.Load(), new(duties)), r.now()
 	var all []stall
 	r.mu.Lock()
@@ -48,8 +50,11 @@ func (r *Ruler) overdue() []stall {
 	}
 	r.mu.Unlock()
 	for _, n := range d.runners {
+		if sure { // another node may have sent them
+			n.withheldAt.Store(0)
+		}
 		if !n.moved.Load() {
-			all = append(all, stall{n.group.Load(), n.dueAt.Load()})
+			all = append(all, stall{n.group.Load(), earlier(n.dueAt.Load(), n.withheldAt.Load())})
 		}
 	}
 	for _, g := range d.crowded {
@@ -65,7 +70,13 @@ func (r *Ruler) reportStalls(ctx context.Context, m *Alertmanager) {
 	for round.Sleep(ctx, stallsEvery) {
 		isOverdue := map[groupKey]bool{}
 		stalls := map[string][]stall{}
-		for _, s := range r.overdue() {
+		sure := r.isSure()
+		isOthers := func(tenant string) bool { return !slices.Contains(r.destinationOf(tenant).alertmanagers, m) }
+		maps.DeleteFunc(told, func(tenant string, _ Alert) bool { return isOthers(tenant) })
+		for _, s := range r.overdue(sure) {
+			if isOthers(s.group.Tenant) {
+				continue
+			}
 			isOverdue[s.group.key] = true
 			if wasOverdue[s.group.key] {
 				stalls[s.group.Tenant] = append(stalls[s.group.Tenant], s)
@@ -74,17 +85,39 @@ func (r *Ruler) reportStalls(ctx context.Context, m *Alertmanager) {
 		wasOverdue = isOverdue
 		now := r.latestNow().UnixMilli()
 		for tenant, own := range stalls {
-			told[tenant] = r.stallAlert(own, cmp.Or(told[tenant].FiredAt, now), now)
+			told[tenant] = r.stallAlert(own, cmp.Or(told[tenant].FiredAt, now), now, sure)
 		}
 		for _, tenant := range slices.Sorted(maps.Keys(told)) {
 			a := told[tenant]
 			if stalls[tenant] == nil {
 				a.ResolvedAt = now
 			}
-			if r.sendStall(ctx, m, tenant, a) && a.ResolvedAt != 0 {
+			if !isOthers(tenant) && r.sendStall(ctx, m, tenant, a) && a.ResolvedAt != 0 {
 				delete(told, tenant)
 			}
 		}
+	}
+}
+
+// reportStallsToOwn keeps one reportStalls running for each Alertmanager that a tenant with rules has of its own.
+func (r *Ruler) reportStallsToOwn(ctx context.Context, running *sync.WaitGroup, reporters map[*Alertmanager]context.CancelFunc) {
+	r.mu.Lock()
+	tenants := slices.AppendSeq(slices.Collect(maps.Keys(r.shelves)), maps.Keys(r.unread))
+	r.mu.Unlock()
+	unused := maps.Clone(reporters)
+	for _, tenant := range tenants {
+		d := r.destinationOf(tenant)
+		for _, m := range d.alertmanagers {
+			if delete(unused, m); d.own && reporters[m] == nil {
+				ctx, stop := context.WithCancel(ctx)
+				reporters[m] = stop
+				running.Go(func() { r.reportStalls(ctx, m) })
+			}
+		}
+	}
+	for m, stop := range unused {
+		stop()
+		delete(reporters, m)
 	}
 }
 
@@ -104,8 +137,8 @@ func (r *Ruler) sendStall(ctx context.Context, m *Alertmanager, tenant string, a
 	return true
 }
 
-// stallAlert returns the built-in alert for a tenant's overdue groups.
-func (r *Ruler) stallAlert(stalls []stall, firedAt, now int64) Alert {
+// stallAlert returns the built-in alert for a tenant's overdue groups. It names them only if the Alertmanager is surely the tenant's.
+func (r *Ruler) stallAlert(stalls []stall, firedAt, now int64, sure bool) Alert {
 	slices.SortFunc(stalls, func(a, b stall) int {
 		return cmp.Or(cmp.Compare(a.dueAt, b.dueAt), cmp.Compare(a.group.Name, b.group.Name))
 	})
@@ -120,6 +153,9 @@ func (r *Ruler) stallAlert(stalls []stall, firedAt, now int64) Alert {
 		}
 	}
 	w.Detail = fmt.Sprintf("the node has not committed their evaluations, and will make them when it can: see its log. The groups that are furthest behind are %s", strings.Join(names, ", "))
+	if !sure {
+		w.Detail = "the node cannot read the access policy from the bucket, and will make their evaluations and send their new alerts when it can: see its log"
+	}
 	return Alert{
 		Labels:      labels.NewBuilder(blindLabels(reasonStalled)).Set("node", r.Node.String()).Labels(),
 		Annotations: w.annotations("Some rule groups are overdue, and"),

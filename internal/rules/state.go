@@ -32,6 +32,8 @@ type state struct {
 	Resolved []Alert `json:"resolved,omitempty"`
 	// SenderAt is when a node that has an Alertmanager last committed a state.
 	SenderAt int64 `json:"sender_at,omitempty"`
+	// Destination says which setting of the tenant's Alertmanagers the alerts' receipts are from.
+	Destination int64 `json:"destination,omitempty"`
 	// Edition is the latest that the group has been evaluated in, and RepairedAt the row time at which it last found rows given up.
 	Edition    edition `json:"edition,omitzero"`
 	RepairedAt int64   `json:"repaired_at,omitempty"`

@@ -83,6 +83,7 @@ func (r *Ruler) Status(ctx context.Context, tenant string, wanted func(*Group) b
 	}
 	for _, g := range stale {
 		found := g.known
+		r.destinationAfter(tenant, found.Destination)
 		states[g.place] = shownState{&state{At: found.At, Evaluated: found.Evaluated, Stamp: found.Stamp, Rules: found.Rules, WrittenOff: found.WrittenOff}, now.UnixMilli()}
 	}
 	r.shown.put(tenant, groups, states)

@@ -28,16 +28,17 @@ func (s *Shelf) loaded(ctx context.Context, isNew func(*Group) bool) Loaded {
 	return Loaded{s.Groups(), isNew, pay}
 }
 
-// Warnings says why some of the loaded alerting rules may page nobody, though they are valid. Either argument may be nil, if it is not known.
-func (l Loaded) Warnings(cp *catalog.Checkpoint, roster *catalog.Roster) (warnings []string) {
+// Warnings says why some of the loaded alerting rules may page nobody, though they are valid. The checkpoint may be nil,
+// if it is not known. undelivered says why nobody is told of the tenant's alerts, if that is so.
+func (l Loaded) Warnings(cp *catalog.Checkpoint, undelivered string) (warnings []string) {
 	alerts := func(g *Group) bool {
 		return l.isNew(g) && slices.ContainsFunc(g.Rules, func(r *Rule) bool { return r.Alerting })
 	}
 	if !slices.ContainsFunc(l.all, alerts) {
 		return nil
 	}
-	if why := Undelivered(roster); why != "" {
-		warnings = append(warnings, why)
+	if undelivered != "" {
+		warnings = append(warnings, undelivered)
 	}
 	groups := (&Shelf{Files: []File{{Groups: l.all}}}).ownGroups()
 	if l.pay != nil && l.pay(groupBytes*int64(len(groups))+bytesOfLinks(sum(countSources(groups)))) != nil {
@@ -71,7 +72,8 @@ func (g *Group) unreplayedRules(retention time.Duration) (sentences []string) {
 	return sentences
 }
 
-// Undelivered says that nobody is told of alerts, if there are query nodes and none has an Alertmanager. It is otherwise empty.
+// Undelivered says that nobody is told of the alerts of a tenant without its own Alertmanager, if there are
+// query nodes and none has an Alertmanager. It is otherwise empty.
 func Undelivered(roster *catalog.Roster) (why string) {
 	if roster == nil {
 		return ""
@@ -80,7 +82,7 @@ func Undelivered(roster *catalog.Roster) (why string) {
 		if m.Query && !m.Silent {
 			return ""
 		} else if m.Query {
-			why = "nobody is told of alerts, since no query node has an Alertmanager: start them with --alertmanager"
+			why = "nobody is told of alerts, since no query node has an Alertmanager: start them with --alertmanager, or give the tenant its own with `pail access alertmanager`"
 		}
 	}
 	return why

@@ -18,7 +18,7 @@ func TestLoadingWarnsOfARuleThatIsNeverReplayed(t *testing.T) {
 		load := func(name, text string) []string {
 			loaded, err := r.library.Load(r.t.Context(), tenant, map[string][]byte{name: []byte(text)}, Reading{})
 			require.NoError(r.t, err)
-			return loaded.Warnings(week, nil)
+			return loaded.Warnings(week, "")
 		}
 		assert.Empty(r.t, load("source", ruleFile(groupWith("g", 10, 30, "{record: a, expr: heat offset -1m}, {record: b, expr: heat}"))))
 		for expr, reason := range map[string]string{

@@ -166,7 +166,7 @@ func (c call) putFile(ctx context.Context) (any, error) {
 }
 
 func (c call) warnings(loaded rules.Loaded) []string {
-	return loaded.Warnings(c.Members.Current(), c.Members.Roster())
+	return loaded.Warnings(c.Members.Current(), c.Undelivered(c.tenant))
 }
 
 func (c call) deleteFile(ctx context.Context) (any, error) {

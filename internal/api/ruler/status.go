@@ -23,7 +23,7 @@ func (c call) rules(ctx context.Context) (any, error) {
 	}
 	chosen := page{filter: f}
 	statuses, err := c.statuses(ctx, func(g *rules.Group) bool { return chosen.takes(ctx, g) })
-	v := view{excludeAlerts: f.excludeAlerts, undelivered: rules.Undelivered(c.Members.Roster())}
+	v := view{excludeAlerts: f.excludeAlerts, undelivered: c.Undelivered(c.tenant)}
 	return listing(func(w *api.JSONWriter) {
 		w.Raw(`{"groups":`)
 		writeList(w, len(statuses), func(i int) { v.writeGroup(w, statuses[i], chosen.places[i]) })
