@@ -135,7 +135,9 @@ func (c *rulesLoadCommand) prospects(ctx context.Context, client *bucket.Client)
 		return nil, "", err
 	}
 	policy, err := access.Load(ctx, client)
-	if len(policy.Alertmanagers[c.Tenant].URLs) == 0 {
+	if own := policy.Alertmanagers[c.Tenant]; own.Suspended {
+		undelivered = rules.SettingLost
+	} else if len(own.URLs) == 0 {
 		undelivered = rules.Undelivered(cat.Roster())
 	}
 	return cat.Current(), undelivered, err

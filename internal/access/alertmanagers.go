@@ -3,6 +3,7 @@ package access
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ type Alertmanagers struct {
 	// Since is when they were set, in Unix milliseconds, and rises with each change. It outlasts the
 	// URLs, so that a policy which has lost the setting can be told from one in which it was taken back.
 	Since int64 `json:"since"`
+	// Suspended says that the setting is from a backup, and that nobody is told until it is made again. A drill must not page.
+	Suspended bool `json:"suspended,omitempty"`
 }
 
 // ParseAlertmanager checks a base URL. Its error does not repeat that, since it may hold a secret.
@@ -39,7 +42,7 @@ func Origin(base string) string {
 
 // Shown returns a copy without secrets.
 func (a Alertmanagers) Shown() Alertmanagers {
-	shown := Alertmanagers{Since: a.Since}
+	shown := Alertmanagers{Since: a.Since, Suspended: a.Suspended}
 	for _, base := range a.URLs {
 		shown.URLs = append(shown.URLs, Origin(base))
 	}
@@ -64,7 +67,7 @@ func (p *Policy) SetAlertmanagers(tenant string, urls []string, now time.Time) e
 		}
 	}
 	old, there := p.Alertmanagers[tenant]
-	if there && slices.Equal(old.URLs, urls) {
+	if there && !old.Suspended && slices.Equal(old.URLs, urls) {
 		return nil
 	}
 	if p.Alertmanagers == nil {
@@ -72,6 +75,18 @@ func (p *Policy) SetAlertmanagers(tenant string, urls []string, now time.Time) e
 	}
 	p.Alertmanagers[tenant] = Alertmanagers{URLs: urls, Since: max(now.UnixMilli(), old.Since+1)}
 	return nil
+}
+
+func (p *Policy) suspendAlertmanagers() {
+	for tenant, set := range p.Alertmanagers {
+		set.Suspended = len(set.URLs) > 0
+		p.Alertmanagers[tenant] = set
+	}
+}
+
+// Suspended returns the tenants whose Alertmanagers are suspended, in order.
+func (p *Policy) Suspended() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.Alertmanagers)), func(tenant string) bool { return !p.Alertmanagers[tenant].Suspended })
 }
 
 // Alertmanagers returns those that were set for a tenant, as far as the node knows.

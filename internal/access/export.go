@@ -31,6 +31,7 @@ func Import(ctx context.Context, client *bucket.Client, exported []byte, keepCre
 	if !keepCredentials {
 		p.RevokeAll()
 	}
+	p.suspendAlertmanagers()
 	held, err := client.Create(ctx, 1, Key, p.encode())
 	if err != nil {
 		return p, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"pail/internal/access"
@@ -220,6 +221,9 @@ func (r *restorer) finish(ctx context.Context, image *catalog.Image, exportedPol
 		r.note("The store asks for no credentials. If the old one has done so since this copy, add one with pail access add before you start a node.")
 	} else if !policy.LetsIn() {
 		r.note("The store asks for credentials and has none. Add them with pail access add, and set any issuer and groups again.")
+	}
+	if tenants := policy.Suspended(); len(tenants) > 0 {
+		r.note("Nobody is told of the alerts of these tenants until you run pail access alertmanager set for each, so that a drill pages nobody: %s.", strings.Join(tenants, ", "))
 	}
 	if standing := len(image.Deletions.Standing); standing > 0 {
 		r.note("Deletions that still stand: %d.", standing)

@@ -66,7 +66,11 @@ func (a Access) WriteText(out io.Writer) error {
 		p.Line("\nTENANT\tITS OWN ALERTMANAGERS")
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(a.Alertmanagers)) {
-		p.Line("%s\t%s", tenant, strings.Join(a.Alertmanagers[tenant].URLs, " "))
+		shown := strings.Join(a.Alertmanagers[tenant].URLs, " ")
+		if a.Alertmanagers[tenant].Suspended {
+			shown += " (suspended by a restore: set them again)"
+		}
+		p.Line("%s\t%s", tenant, shown)
 	}
 	return p.Flush()
 }

@@ -79,7 +79,7 @@ func (m *mender) mend(ctx context.Context, flaw commit.Flaw) error {
 		return m.take(step, func() error { return stamp.Mend(ctx, m.client, flaw.Key) })
 	case flaw.Key == access.Key:
 		step.Action = "start a new policy, with authentication on and no credentials"
-		step.Losses = []Loss{{What: "all credentials and tenants' limits"}}
+		step.Losses = []Loss{{What: "all credentials and tenants' limits and Alertmanagers"}}
 		step.Advice = []string{"Every client is refused until you run pail access add, or pail access off if the store had no authentication."}
 		return m.take(step, func() error { return access.Reset(ctx, m.client) })
 	}

@@ -28,7 +28,8 @@ type Policy interface {
 // errWithheld says that some alerts were kept back.
 var errWithheld = errors.New("this node cannot read the access policy, so it does not know which Alertmanager is the tenant's")
 
-const lostSetting = "nobody is told of alerts, since the access policy has lost the tenant's Alertmanager: set it again with `pail access alertmanager`"
+// SettingLost says why a tenant that has had its own Alertmanager has none.
+const SettingLost = "nobody is told of alerts, since the access policy has lost the tenant's Alertmanager, as it does in a restore: set it again with `pail access alertmanager`"
 
 // destination is where one tenant's alerts go.
 type destination struct {
@@ -60,8 +61,8 @@ func (r *Ruler) destinationAfter(tenant string, heard int64) destination {
 	}
 	d := all.byTenant[tenant]
 	switch latest := max(d.since, heard); {
-	case set.Since < latest:
-		d = destination{since: latest, unknown: true}
+	case set.Since < latest || set.Suspended:
+		d = destination{since: max(latest, set.Since), unknown: true}
 	case set.Since == 0:
 		return destination{alertmanagers: r.Alertmanagers}
 	case set.Since > d.since || d.unknown:
@@ -99,7 +100,7 @@ func (d destination) isLost() bool {
 func (r *Ruler) Undelivered(tenant string) string {
 	switch d := r.destinationOf(tenant); {
 	case d.isLost():
-		return lostSetting
+		return SettingLost
 	case d.own || d.unknown:
 		return ""
 	}

@@ -265,3 +265,19 @@ func TestErrorsShowNoSecretOfAnAlertmanagersURL(t *testing.T) {
 		}
 	})
 }
+
+func TestASuspendedSettingSendsNothingUntilItIsMadeAgain(t *testing.T) {
+	withSwitchboard(t, func(r *rig, b *switchboard, policy *policyCopy) {
+		policy.policy.Alertmanagers = map[string]access.Alertmanagers{tenant: {URLs: []string{"http://own"}, Since: 1, Suspended: true}}
+		t0 := r.load(hotOven)
+		r.write(t0, 300, "oven")
+		node := b.node(policy)
+		r.run(node)
+		until(t0, 60)
+		assert.Equal(r.t, SettingLost, node.Undelivered(tenant))
+		assert.Empty(r.t, append(b.heard("own"), b.heard("shared")...))
+		policy.set(r, tenant, "http://own")
+		until(t0, 61)
+		assert.Equal(r.t, []string{"red Hot true"}, b.heard("own"))
+	})
+}

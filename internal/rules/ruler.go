@@ -355,7 +355,7 @@ func (r *Ruler) assign(runners map[groupKey]*runner) (added []*runner) {
 		}
 		n := r.newRunner(g, to)
 		if to.isLost() {
-			r.Log.Error(lostSetting, "tenant", g.Tenant, "file", g.File, "group", g.Name)
+			r.Log.Error(SettingLost, "tenant", g.Tenant, "file", g.File, "group", g.Name)
 		}
 		if !own {
 			n.standsIn.Store(stall)
