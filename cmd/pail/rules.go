@@ -59,7 +59,11 @@ func describeGroups(file string, groups []*rules.Group) {
 		for _, r := range g.Rules {
 			languages[r.Language()]++
 		}
-		fmt.Printf("%s: %s: every %s, %d PromQL and %d LogQL rules\n", render.Plain(file, ""), render.Plain(g.Name, ""), g.Interval, languages["promql"], languages["logql"])
+		counts := fmt.Sprintf("%d PromQL and %d LogQL", languages["promql"], languages["logql"])
+		if languages["traceql"] > 0 {
+			counts = fmt.Sprintf("%d PromQL, %d LogQL and %d TraceQL", languages["promql"], languages["logql"], languages["traceql"])
+		}
+		fmt.Printf("%s: %s: every %s, %s rules\n", render.Plain(file, ""), render.Plain(g.Name, ""), g.Interval, counts)
 	}
 }
 

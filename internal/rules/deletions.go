@@ -59,7 +59,7 @@ func (l *deletionLog) follow(members Members) *catalog.Checkpoint {
 	return cp
 }
 
-// between returns the deletions that may have taken a tenant's samples or lines between two editions.
+// between returns the deletions that may have taken a tenant's rows between two editions.
 func (l *deletionLog) between(tenant string, old, now edition) (found []catalog.Deletion) {
 	seen := old.Deleted
 	if old.Unseen != 0 {
@@ -78,7 +78,7 @@ func (l *deletionLog) between(tenant string, old, now edition) (found []catalog.
 		}
 	}
 	return slices.DeleteFunc(found, func(d catalog.Deletion) bool {
-		return d.Tenant != tenant || d.Kind == signal.Traces || d.ID <= seen || d.ID >= now.Unseen
+		return d.Tenant != tenant || d.ID <= seen || d.ID >= now.Unseen
 	})
 }
 
@@ -168,7 +168,7 @@ func chosenBy(d signal.Deletion) []choice {
 			if q, ok := expr.(*syntax.LogQuery); ok {
 				c.matchers = q.Matchers
 			}
-		} else if query.CheckText(grown.regexps(), text) == nil {
+		} else if d.Kind != signal.Traces && query.CheckText(grown.regexps(), text) == nil {
 			matchers, _ := query.Parser.ParseMetricSelector(text) // it was parsed when it was made
 			for _, given := range matchers {
 				if m, err := regex.From(given); err == nil {
@@ -212,7 +212,10 @@ func streamsOf(expr syntax.Expr) [][]*regex.Matcher {
 
 // mayReadChosen reports whether the rule's expression or labels may read the rows of a signal that pass some matchers.
 func (r *Rule) mayReadChosen(kind signal.Kind, chosen []*regex.Matcher) bool {
-	if kind != signal.Logs && mayQuery(r.Labels) {
+	if kind == signal.Traces {
+		return r.spans != nil
+	}
+	if kind != signal.Logs && mayQuery(r.Labels) || kind == signal.WholeTenant && r.spans != nil {
 		return true
 	}
 	ofSignal := kind == signal.WholeTenant || (kind == signal.Logs) == (r.logs != nil)

@@ -65,7 +65,7 @@ func (e External) linkTo(r *Rule) string {
 	if r.logs != nil {
 		view = "logs"
 	}
-	if view += "?q=" + url.QueryEscape(r.Expr); len(view) > maxLinkBytes {
+	if view += "?q=" + url.QueryEscape(r.Expr); len(view) > maxLinkBytes || r.spans != nil {
 		view = "alerts"
 	}
 	return e.URL.String() + "/#/" + view

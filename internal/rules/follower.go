@@ -40,7 +40,7 @@ const (
 
 // looksEvery returns the least time between two looks of the first follower. A line counts only in the windows that hold it.
 func (r *Rule) looksEvery() time.Duration {
-	if r.logs != nil {
+	if r.readsEvents() {
 		return 10 * time.Second
 	}
 	return 30 * time.Second

@@ -115,5 +115,9 @@ func (r *Ruler) edition(g *Group) edition {
 
 // retentionOf returns how long all rows are kept that a group's rules can read.
 func retentionOf(cp *catalog.Checkpoint, g *Group) time.Duration {
-	return min(cp.Retention.Least(g.Tenant, signal.Metrics), cp.Retention.Least(g.Tenant, signal.Logs))
+	least := min(cp.Retention.Least(g.Tenant, signal.Metrics), cp.Retention.Least(g.Tenant, signal.Logs))
+	if g.readsSpans {
+		return min(least, cp.Retention.Least(g.Tenant, signal.Traces))
+	}
+	return least
 }

@@ -370,7 +370,7 @@ func (t *track) show(active []Alert, at int64) error {
 // isRepeatableIn allows the queries of a rule's labels that read what clients write, no further back than the rule does.
 func (g *Group) isRepeatableIn(r *Rule, text string) bool {
 	asked := &Rule{Expr: text}
-	if asked.compile(&growth{room: stretchBytes}, "") != nil || asked.logs != nil {
+	if asked.compile(&growth{room: stretchBytes}, "") != nil || asked.readsEvents() {
 		return false
 	}
 	return asked.repeatable && asked.reach <= r.reach && !asked.mayRead(g.written)

@@ -35,6 +35,7 @@ import (
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
+	"pail/internal/traces"
 )
 
 const tenant = "red"
@@ -91,6 +92,7 @@ func withRig(t *testing.T, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{lastWord: map[uint64]notification{}, firing: map[sender][]sent{}, t: t, bucket: bucket.NewMemory(), stores: map[signal.Kind]*signaltest.Store{
 			signal.Metrics: signaltest.New(metrics.New(signaltest.Hasher), keys.Cuts{1 << 63}), signal.Logs: signaltest.New(logs.New(), nil),
+			signal.Traces: signaltest.New(traces.New(signaltest.Hasher), keys.Cuts{1 << 63}),
 		}}
 		r.client = bucket.NewClient(r.bucket, bucket.ClientOptions{})
 		r.library = r.newLibrary()

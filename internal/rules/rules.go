@@ -105,7 +105,8 @@ type Group struct {
 	aligned bool
 	// stretches says that its rules can be answered for many times at once.
 	stretches bool
-	readsLogs bool
+	// readsEvents says that some rule reads lines or spans, and readsSpans the latter.
+	readsEvents, readsSpans bool
 
 	// Only a Ruler's own copy of a group has these.
 	past      []*Group            // its earlier texts, in order
@@ -155,7 +156,8 @@ type Rule struct {
 	number int64 // among those with its identity
 	// since is when a rule with this name was first loaded, in Unix milliseconds. It is evaluated for no earlier time.
 	since int64
-	logs  syntax.Expr // nil for PromQL
+	logs  syntax.Expr // nil but for LogQL
+	spans *spanMetric // nil but for TraceQL
 	reads []selector
 	// queries says that its templates may make queries of their own.
 	queries bool
@@ -210,13 +212,19 @@ func (s selector) selects(name string) bool {
 	return !slices.ContainsFunc(s.names, func(m *regex.Matcher) bool { return !m.MayMatch(name) })
 }
 
-// Language returns "promql" or "logql".
+// Language returns "promql", "logql" or "traceql".
 func (r *Rule) Language() string {
-	if r.logs != nil {
+	switch {
+	case r.logs != nil:
 		return "logql"
+	case r.spans != nil:
+		return "traceql"
 	}
 	return "promql"
 }
+
+// readsEvents reports whether the rule reads lines or spans, which count only in the windows that hold them.
+func (r *Rule) readsEvents() bool { return r.logs != nil || r.spans != nil }
 
 // mayRead reports whether the rule's expression may read one of some metrics.
 func (r *Rule) mayRead(names map[string]bool) bool {
@@ -358,7 +366,12 @@ func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Grou
 		if err := grown.errRoom(); err != nil {
 			return g, err
 		}
-		g.readsLogs = g.readsLogs || r.logs != nil
+		if r.spans != nil {
+			r.spans.window = g.Interval
+			r.reach = r.spans.window + r.spans.offset
+			g.readsSpans = true
+		}
+		g.readsEvents = g.readsEvents || r.readsEvents()
 		g.Rules = append(g.Rules, r)
 	}
 	g.setNumbers(g.numbersInOrder())
@@ -408,7 +421,7 @@ func (r *Rule) compile(grown *growth, language string) error {
 		} else if err != nil && logsErr == nil {
 			return errors.New("it gives log lines, and a rule needs numbers: put it in count_over_time or rate")
 		} else if err != nil {
-			return fmt.Errorf("it is neither PromQL (%w) nor LogQL (%w)", err, logsErr)
+			return r.compileTraceQL(grown, fmt.Errorf("it is neither PromQL (%w) nor LogQL (%w)", err, logsErr))
 		}
 	}
 	if t := expr.Type(); t != parser.ValueTypeVector && t != parser.ValueTypeScalar {

@@ -148,10 +148,10 @@ func (g *Group) skippedBy(offset time.Duration) *Group {
 	return &skipped
 }
 
-// delay is how long after its time an evaluation is made. A line counts only in the
+// delay is how long after its time an evaluation is made. A line or a span counts only in the
 // windows that hold it, where a sample stands for minutes, so it must not be missed by a moment.
 func (g *Group) delay() time.Duration {
-	if !g.readsLogs {
+	if !g.readsEvents {
 		return 0
 	}
 	return max(min(g.Interval/2, maxLogsDelay)-g.QueryOffset, 0)

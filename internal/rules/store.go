@@ -92,6 +92,9 @@ func (s store) readLogs(ctx context.Context, tenant string, e syntax.Expr, run f
 
 // evaluate answers a rule's expression.
 func (s store) evaluate(ctx context.Context, tenant string, r *Rule, at time.Time, over *query.Overlay) (found promql.Vector, err error) {
+	if r.spans != nil {
+		return s.measureAt(ctx, tenant, r.spans, at)
+	}
 	if r.logs == nil {
 		return s.promQL(ctx, tenant, r.Expr, at, over)
 	}

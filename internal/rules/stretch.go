@@ -56,7 +56,7 @@ func takesStretches(rules []*Rule) bool {
 
 // needsInstants reports whether a stretch of a rule needs a query for each evaluation. A follower takes none that does.
 func (p *pass) needsInstants(r *Rule) bool {
-	return p.rerun == nil && (r.logs != nil || calls(r.Expr, unlikeInRanges))
+	return p.rerun == nil && (r.readsEvents() || calls(r.Expr, unlikeInRanges))
 }
 
 // answer answers a rule's expression for an evaluation, and if it can for those that are due after it.
@@ -85,6 +85,9 @@ func (p *pass) readRange(ctx context.Context, r *Rule, s *stretch) (promql.Matri
 	asked := query.Query{Text: r.Expr, Start: s.from, End: s.to, Step: s.step}
 	if r.logs != nil {
 		return p.logsRange(ctx, p.group.Tenant, r, asked)
+	}
+	if r.spans != nil {
+		return p.measure(ctx, p.group.Tenant, r.spans, s.from, s.to, s.step)
 	}
 	result, err := p.readOver(ctx, p.group.Tenant, asked, p.results)
 	matrix, _ := result.Value.(promql.Matrix)

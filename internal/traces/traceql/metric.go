@@ -27,6 +27,7 @@ type Metric struct {
 	quantiles []float64
 	by        []grouping
 	then      []selection
+	ranks     bool
 	contrast  *contrast // for compare
 }
 
@@ -68,6 +69,7 @@ func (p *parser) metric() *Metric {
 			m.then = append(m.then, p.threshold(op))
 		} else if p.accept("|") != "" {
 			m.then = append(m.then, p.extremes())
+			m.ranks = true
 		} else {
 			return m
 		}

@@ -110,7 +110,7 @@ func (p *plot) addSeries(by []Value, cells []Cell, value func([]Cell) float64, m
 	if len(p.series) == p.MaxSeries {
 		return errTooManySeries
 	}
-	counts := slices.Contains([]string{rate, countOverTime, histogramOverTime, compareSpans}, p.metric.function)
+	counts := p.metric.Counts()
 	labels := p.labelsOf(by, more)
 	size := groupBytes + sizeOf(labels)
 	for step := range p.steps {
