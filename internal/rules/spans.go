@@ -18,7 +18,8 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/sched"
 	"pail/internal/signal"
-	"pail/internal/traces"
+	tracequery "pail/internal/traces/query"
+	tracespan "pail/internal/traces/span"
 	"pail/internal/traces/traceql"
 )
 
@@ -126,10 +127,10 @@ func (s store) measure(ctx context.Context, tenant string, m *spanMetric, from, 
 	}
 	first := time.UnixMilli(from).Add(-m.offset).UnixNano()
 	grid := traceql.Grid{First: uint64(first), Step: uint64(m.window), Points: int((to-from)/m.window.Milliseconds()) + 1}
-	window := traces.Window{Start: grid.First - grid.Step + 1, End: grid.First + grid.Step*uint64(grid.Points-1)}
+	window := tracespan.Window{Start: grid.First - grid.Step + 1, End: grid.First + grid.Step*uint64(grid.Points-1)}
 	var found []traceql.Series
 	_, err := s.Read(ctx, signal.Query{Tenant: tenant, Kind: signal.Traces, Keys: keys.All}, func(ctx context.Context, scanner signal.Scanner) (err error) {
-		found, err = traces.Measure(ctx, scanner, m.query, window, grid)
+		found, err = tracequery.Measure(ctx, scanner, m.query, window, grid)
 		return err
 	})
 	if err != nil {
