@@ -203,7 +203,9 @@ func (r *Ruler) Run(ctx context.Context) {
 	reporters := map[*Alertmanager]context.CancelFunc{}
 	for ctx.Err() == nil {
 		changed, polled, set := r.Members.Changed(), r.polled.Next(), r.policyChanged()
-		r.reportStallsToOwn(ctx, &running, reporters)
+		for _, report := range r.assignReporters(ctx, reporters) {
+			running.Go(report)
+		}
 		r.deletions.follow(r.Members)
 		for _, n := range r.assign(runners) {
 			running.Go(func() {

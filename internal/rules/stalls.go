@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -99,8 +98,8 @@ func (r *Ruler) reportStalls(ctx context.Context, m *Alertmanager) {
 	}
 }
 
-// reportStallsToOwn keeps one reportStalls running for each Alertmanager that a tenant with rules has of its own.
-func (r *Ruler) reportStallsToOwn(ctx context.Context, running *sync.WaitGroup, reporters map[*Alertmanager]context.CancelFunc) {
+// assignReporters keeps one reportStalls for each Alertmanager that a tenant with rules has of its own. It returns those to start.
+func (r *Ruler) assignReporters(ctx context.Context, reporters map[*Alertmanager]context.CancelFunc) (added []func()) {
 	r.mu.Lock()
 	tenants := slices.AppendSeq(slices.Collect(maps.Keys(r.shelves)), maps.Keys(r.unread))
 	r.mu.Unlock()
@@ -111,7 +110,7 @@ func (r *Ruler) reportStallsToOwn(ctx context.Context, running *sync.WaitGroup, 
 			if delete(unused, m); d.own && reporters[m] == nil {
 				ctx, stop := context.WithCancel(ctx)
 				reporters[m] = stop
-				running.Go(func() { r.reportStalls(ctx, m) })
+				added = append(added, func() { r.reportStalls(ctx, m) })
 			}
 		}
 	}
@@ -119,6 +118,7 @@ func (r *Ruler) reportStallsToOwn(ctx context.Context, running *sync.WaitGroup, 
 		stop()
 		delete(reporters, m)
 	}
+	return added
 }
 
 // sendStall reports whether the alert was accepted. The next look tries again.
