@@ -20,6 +20,7 @@ const (
 	// Readers are mostly late because the store is short of bandwidth, and a node's scattered keys cost several times their bytes.
 	// If every node then read all that it lacked, the readers would stay late for good.
 	bypassesAtOnce = 128
+	leastPatience  = health.DeadAfter / 2
 	// A node may fetch one byte from other zones for each shortcutShare that come through the bucket, and save up shortcutBurst.
 	shortcutShare = 25
 	shortcutBurst = 8 << 20
@@ -33,7 +34,7 @@ var (
 // patience is how long the readers have before a node tries the bucket too. A scan may have waited for the announced fetch already, and must have time left.
 // But while the store has a long queue the readers wait in it too, and to read for itself a node would only lengthen it.
 func (c *Courier) patience() time.Duration {
-	return max(health.DeadAfter/2, 2*c.oldFetches.Late(), 2*c.Client.QueueTime())
+	return max(leastPatience, 2*c.oldFetches.Late(), 2*c.Client.QueueTime())
 }
 
 // Fetch returns the rows that a commit has of some keys. It is urgent if a replica that has loaded lacks them.
@@ -54,8 +55,7 @@ func (c *Courier) Fetch(ctx context.Context, id commit.ID, want segment.Ranges, 
 		close(asked)
 	})
 
-	round.Wait(ctx, asked, c.patience())
-	rows, err := c.bypass(ctx, id, want)
+	rows, err := c.bypass(ctx, id, want, asked)
 	cancel()
 	if <-asked; failure == nil {
 		return got, nil
@@ -66,7 +66,9 @@ func (c *Courier) Fetch(ctx context.Context, id commit.ID, want segment.Ranges, 
 // askReaders waits for the one reader that all nodes agree on until that fails or is dead, unless it is urgent. While many
 // load, all are slow and each suspects others. If each went on to its next reader, those would read the whole commit too.
 func (c *Courier) askReaders(ctx context.Context, req Request, urgent bool) (segment.Slice, error) {
-	useless := func(w commit.Writer) bool { return w.Node == c.Self.Node && c.Client.ReadsOverdue() }
+	useless := func(w commit.Writer) bool {
+		return w.Node == c.Self.Node && c.Client.ReadsOverdue() && c.Client.QueueTime() < leastPatience
+	}
 	if first := c.firstReaders(req.Outline.ID, 1, health.Suspect); !urgent && len(first) > 0 && !useless(first[0]) {
 		if got, err := c.Peers.Fetch(ctx, first[0], req); err == nil || ctx.Err() != nil {
 			return got, err
@@ -75,10 +77,29 @@ func (c *Courier) askReaders(ctx context.Context, req Request, urgent bool) (seg
 	return c.fetch(ctx, c.oldFetches, slices.DeleteFunc(c.readers(req.Outline.ID), useless), req)
 }
 
-// bypass reads a commit without its readers, when this node's share of bypassesAtOnce allows.
-func (c *Courier) bypass(ctx context.Context, id commit.ID, want segment.Ranges) (segment.Slice, error) {
+// awaitBypass takes some weight of the bypasses, once the readers have failed or have had their time.
+// That time grows if the store turns out to have a queue, which the bypasses that went before may have shown.
+func (c *Courier) awaitBypass(ctx context.Context, weight int64, asked <-chan struct{}) error {
+	for began := time.Now(); ; c.bypasses.Release(weight) {
+		round.Wait(ctx, asked, min(c.patience()-time.Since(began), leastPatience))
+		if err := c.bypasses.Acquire(ctx, weight); err != nil {
+			return err
+		}
+		select {
+		case <-asked:
+			return nil
+		default:
+		}
+		if time.Since(began) >= c.patience() {
+			return nil
+		}
+	}
+}
+
+// bypass reads a commit without its readers, when this node's share of bypassesAtOnce allows. asked is closed when they have replied.
+func (c *Courier) bypass(ctx context.Context, id commit.ID, want segment.Ranges, asked <-chan struct{}) (segment.Slice, error) {
 	weight := int64(min(len(c.queryNodes().all), bypassesAtOnce))
-	if err := c.bypasses.Acquire(ctx, weight); err != nil {
+	if err := c.awaitBypass(ctx, weight, asked); err != nil {
 		return segment.Slice{}, err
 	}
 	defer c.bypasses.Release(weight)

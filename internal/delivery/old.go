@@ -69,7 +69,7 @@ func (s *segments) await(ctx context.Context, r *read) error {
 			return r.err
 		default:
 		}
-		patience := max(health.DeadAfter/2, 2*s.client.QueueTime())
+		patience := max(leastPatience, 2*s.client.QueueTime())
 		since := s.unanswered.Load()
 		if since != nil && time.Since(*since) > patience && s.client.ReadsOverdue() && s.isOvertaken(ctx, r) && s.unanswered.Load() == since {
 			return errReadsHang
