@@ -13,6 +13,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"pail/internal/base/refusal"
+	"pail/internal/rules/memory"
+	"pail/internal/rules/storable"
 )
 
 // annotationsOverhead is what the map of an alert's annotations takes in memory.
@@ -45,13 +47,13 @@ func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) err
 // findFewAlerts is findAlerts for a rule that gives too many. It cuts their annotations, and returns those that the rule has
 // and the shortest of the others. They take up to half of the group's room, so that its other rules always have some. It also counts the rest.
 func (p *pass) findFewAlerts(ctx context.Context, r *Rule, has []Alert, at int64) (few []Alert, unsent int, err error) {
-	held := loan{from: p.memory}
-	defer held.giveBack()
+	held := memory.Loan{From: p.memory}
+	defer held.GiveBack()
 	found, err := p.query(ctx, r, at, &held)
 	if err != nil {
 		return nil, 0, err
 	}
-	shortenAll(found)
+	storable.ShortenAll(found)
 	slices.SortFunc(found, func(a, b promql.Sample) int {
 		return cmp.Or(cmp.Compare(a.Metric.ByteSize(), b.Metric.ByteSize()), labels.Compare(a.Metric, b.Metric))
 	})
@@ -95,7 +97,7 @@ func (p *pass) keepAlerts(ctx context.Context, r *Rule, result *Result, found []
 	if len(resolved) > 0 && !p.hasRoomForEnds() {
 		return errEndBytes
 	}
-	if err := p.alertRoom.hold(r.key, int64(size), func() error { return p.showAlerts(result.Alerts, active, at) }); err != nil {
+	if err := p.alertRoom.Hold(r.key, int64(size), func() error { return p.showAlerts(result.Alerts, active, at) }); err != nil {
 		return err
 	}
 	result.Alerts = active
@@ -105,7 +107,7 @@ func (p *pass) keepAlerts(ctx context.Context, r *Rule, result *Result, found []
 }
 
 func (p *pass) hasRoomForEnds() bool {
-	return alertBytes(p.state.Resolved) <= maxEndBytes && p.endRoom.hasRoom()
+	return alertBytes(p.state.Resolved) <= maxEndBytes && p.endRoom.HasRoom()
 }
 
 // keepEnds enters the episodes that an evaluation has ended in the ledger, and owes their ends.
@@ -165,8 +167,8 @@ func escapeBytes(text string) (size int) {
 
 // findAlerts returns the alerts that a rule's expression gives, in the order of their labels.
 func (p *pass) findAlerts(ctx context.Context, r *Rule, at int64) (alerts []Alert, err error) {
-	held := loan{from: p.memory}
-	defer held.giveBack()
+	held := memory.Loan{From: p.memory}
+	defer held.GiveBack()
 	found, err := p.query(ctx, r, at, &held)
 	if err == nil && len(found) > maxAlertBytes/alertOverhead {
 		err = fmt.Errorf("it gives %d series: %w", len(found), errAlertBytes)
@@ -175,15 +177,15 @@ func (p *pass) findAlerts(ctx context.Context, r *Rule, at int64) (alerts []Aler
 		return nil, err
 	}
 	alerts, err = p.newAlerts(ctx, r, found, at)
-	if errors.Is(err, errAlertBytes) && shortenAll(found) { // a few long lines must not silence the rule
+	if errors.Is(err, errAlertBytes) && storable.ShortenAll(found) { // a few long lines must not silence the rule
 		return p.newAlerts(ctx, r, found, at)
 	}
 	return alerts, err
 }
 
 func (p *pass) newAlerts(ctx context.Context, r *Rule, found promql.Vector, at int64) (alerts []Alert, err error) {
-	held := loan{from: p.memory}
-	defer held.giveBack()
+	held := memory.Loan{From: p.memory}
+	defer held.GiveBack()
 	size := 0
 	for i, s := range found {
 		a, err := p.newAlert(ctx, r, s, at)
@@ -196,7 +198,7 @@ func (p *pass) newAlerts(ctx context.Context, r *Rule, found promql.Vector, at i
 		if size > maxAlertBytes {
 			return nil, errAlertBytes
 		}
-		if err := held.hold(int64(bytes + annotationsOverhead)); err != nil {
+		if err := held.Hold(int64(bytes + annotationsOverhead)); err != nil {
 			return nil, err
 		}
 	}
@@ -223,14 +225,14 @@ func (p *pass) newAlert(ctx context.Context, r *Rule, s promql.Sample, at int64)
 		b.Set(name, text)
 	}
 	annotations, err := p.templates.expand(ctx, r.Annotations, false, s, at)
-	set := storable(b.Set(model.AlertNameLabel, r.Name).Labels(), r.Labels, len(addedToAlerts))
+	set := storable.Labels(b.Set(model.AlertNameLabel, r.Name).Labels(), r.Labels, len(addedToAlerts))
 	a := Alert{Labels: set, Annotations: annotations, Value: strconv.FormatFloat(s.F, 'e', -1, 64)}
 	if p.brief {
 		a = a.brief()
 	}
 	if p.expanded != nil && err == nil {
 		p.expanded[s.Metric.Hash()] = a
-		err = p.memory.hold(int64(alertBytes([]Alert{a})))
+		err = p.memory.Hold(int64(alertBytes([]Alert{a})))
 	}
 	return a, err
 }
@@ -255,3 +257,6 @@ func (p *pass) showAlerts(before, active []Alert, at int64) error {
 func (a Alert) series() labels.Labels {
 	return labels.NewBuilder(a.Labels).Set(model.MetricNameLabel, alertsMetric).Set(stateLabel, a.State()).Labels()
 }
+
+// addedToAlerts are the labels that an alert gains in the series that show it.
+var addedToAlerts = []string{model.MetricNameLabel, stateLabel}

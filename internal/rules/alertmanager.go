@@ -20,6 +20,7 @@ import (
 
 	"pail/internal/access"
 	"pail/internal/base/outgoing"
+	"pail/internal/base/round"
 )
 
 const (
@@ -38,11 +39,11 @@ type Alertmanager struct {
 	// name is what may be shown of that.
 	name       string
 	client     *http.Client
-	sends      tenantLocks
+	sends      round.Locks
 	holds      sync.Map    // a knownHold for each tenant, since a proxy may give each an Alertmanager of its own
 	starts     sync.Map    // a knownStart for each tenant
 	hidesStart atomic.Bool // its last answer did not say when it started
-	asking     lock
+	asking     round.Lock
 	warnOnce   sync.Once // of a status that cannot be read
 }
 
@@ -58,7 +59,7 @@ func NewAlertmanager(base string) (*Alertmanager, error) {
 	transport.IdleConnTimeout = 2 * resendEvery
 	client := outgoing.Client(transport, sendTimeout)
 	client.CheckRedirect = sameMethod
-	return &Alertmanager{base: u, name: access.Origin(base), client: client, asking: newLock(1)}, nil
+	return &Alertmanager{base: u, name: access.Origin(base), client: client, asking: round.NewLock(1)}, nil
 }
 
 // Through has m make its requests by another transport, and returns m. Call it before m is used.
@@ -98,7 +99,7 @@ type notification struct {
 // notifyAt sends alerts, which expire by a clock. If they are refused, an empty list shows
 // whether that is because of them. A proxy may answer 400 too, and keep nothing.
 func (m *Alertmanager) notifyAt(ctx context.Context, tenant string, alerts []Alert, now func() time.Time) error {
-	release, err := m.sends.take(ctx, tenant, maxTenantSends)
+	release, err := m.sends.Take(ctx, tenant, maxTenantSends)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUnreachable, err)
 	}

@@ -2,9 +2,7 @@ package rules
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/rules/bundle"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 )
@@ -20,9 +19,11 @@ import (
 // bundled returns the keys of all bundles' entries.
 func (r *rig) bundled() (keys []string) {
 	for _, key := range r.recordKeys() {
-		b, _, err := records{client: r.client}.readBundle(r.t.Context(), key)
+		err := bundle.Store{Client: r.client}.Prune(r.t.Context(), key, func(key string, _ []byte) bool {
+			keys = append(keys, key)
+			return false
+		})
 		require.NoError(r.t, err)
-		keys = slices.AppendSeq(keys, maps.Keys(b))
 	}
 	return keys
 }
@@ -77,9 +78,9 @@ func TestOfRivalsThatReplaceOneRecordOnlyOneWins(t *testing.T) {
 		const steps = 40
 		groups := neighbours(4)
 		var winners sync.Map
-		count := func(node, place int, shared *batcher) {
+		count := func(node, place int, shared *bundle.Batcher) {
 			g, random := groups[place], rand.New(rand.NewPCG(uint64(node), uint64(place)))
-			s := records{r.client, ticket{batcher: shared}}
+			s := records{r.client, bundle.Ticket{Batcher: shared}}
 			for {
 				found, err := s.read(r.t.Context(), g, "")
 				if found.state == nil {
@@ -90,7 +91,7 @@ func TestOfRivalsThatReplaceOneRecordOnlyOneWins(t *testing.T) {
 				}
 				found.state = &state{Seq: found.state.Seq + 1, Stamp: int64(node)}
 				if place < 2 && node == 0 && found.state.Seq > uint64(place*steps/4) {
-					found.state.Rules = map[string]Result{"large": {Error: strings.Repeat("x", maxBundledRecord)}}
+					found.state.Rules = map[string]Result{"large": {Error: strings.Repeat("x", bundle.MaxRecordBytes)}}
 				}
 				time.Sleep(time.Duration(random.IntN(1e6)))
 				if _, err := s.replace(r.t.Context(), g, found); err != nil {
@@ -102,7 +103,7 @@ func TestOfRivalsThatReplaceOneRecordOnlyOneWins(t *testing.T) {
 		}
 		var all sync.WaitGroup
 		for node := range 3 {
-			shared := new(batcher)
+			shared := new(bundle.Batcher)
 			for place := range groups {
 				all.Go(func() { count(node, place, shared) })
 			}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pail/internal/base/round"
+	"pail/internal/rules/bundle"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 )
@@ -19,7 +20,7 @@ var errRival = errors.New("another node has replaced the group's record")
 func (r *Ruler) records() records { return records{client: r.Library.client} }
 
 // commit makes a pass take effect, and publishes it. After an error only the record can tell whether it has.
-func (r *runner) commit(ctx context.Context, p *pass, t ticket) (err error) {
+func (r *runner) commit(ctx context.Context, p *pass, t bundle.Ticket) (err error) {
 	defer func() {
 		r.inDoubt = err != nil
 		r.fenced = err == nil
@@ -31,11 +32,11 @@ func (r *runner) commit(ctx context.Context, p *pass, t ticket) (err error) {
 	quiet := r.isQuiet(p)
 	began := time.Now()
 	if quiet {
-		t.arrived()
+		t.Arrived()
 		err = r.checkRecord(ctx, p.latest)
 	} else {
 		next.state.Seq++
-		t.linger = r.linger(p)
+		t.Linger = r.linger(p)
 		r.outbox.expectOwn(r.latestNow())
 		next, err = records{r.Library.client, t}.replace(ctx, p.latest, next)
 	}
@@ -62,7 +63,7 @@ func (r *runner) linger(p *pass) time.Duration {
 	if p.changed || isBehind || !sameEpisodes && len(p.state.firing()) > 0 {
 		return 0
 	}
-	return min(p.latest.Interval/lingerPart, maxLinger)
+	return min(p.latest.Interval/bundle.LingerPart, bundle.MaxLinger)
 }
 
 // isQuiet reports whether a pass only moves cursors, and could be repeated without harm. It then needs no put.

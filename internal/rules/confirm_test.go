@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/round"
+	"pail/internal/rules/bundle"
 	"pail/internal/store/bucket"
 )
 
@@ -23,7 +24,7 @@ type recordsThrough struct {
 
 func (b recordsThrough) Get(ctx context.Context, key string, opt bucket.GetOptions) (bucket.Object, error) {
 	object, err := b.Bucket.Get(ctx, key, opt)
-	if strings.HasPrefix(key, recordsFolder) {
+	if strings.HasPrefix(key, bundle.Folder) {
 		if err := b.after(ctx); err != nil {
 			return bucket.Object{}, err
 		}

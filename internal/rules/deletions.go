@@ -12,6 +12,7 @@ import (
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
 	"pail/internal/metrics/query"
+	"pail/internal/rules/template"
 	"pail/internal/sched/regex"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
@@ -215,7 +216,7 @@ func (r *Rule) mayReadChosen(kind signal.Kind, chosen []*regex.Matcher) bool {
 	if kind == signal.Traces {
 		return r.spans != nil
 	}
-	if kind != signal.Logs && mayQuery(r.Labels) || kind == signal.WholeTenant && r.spans != nil {
+	if kind != signal.Logs && template.MayQuery(r.Labels) || kind == signal.WholeTenant && r.spans != nil {
 		return true
 	}
 	ofSignal := kind == signal.WholeTenant || (kind == signal.Logs) == (r.logs != nil)

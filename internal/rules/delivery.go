@@ -168,7 +168,7 @@ func (o *outbox) rejected(name string, err error, now time.Time) {
 
 // noteDelivery puts in a pass what Alertmanagers have accepted and rejected.
 func (r *runner) noteDelivery(p *pass) {
-	s, room := p.state, r.endRoom.hasRoom()
+	s, room := p.state, r.endRoom.HasRoom()
 	if len(r.to.alertmanagers) > 0 {
 		r.outbox.followClock(s, time.UnixMilli(p.now))
 		s.SenderAt = p.now

@@ -10,6 +10,7 @@ import (
 
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
+	"pail/internal/rules/bundle"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
 )
@@ -25,7 +26,7 @@ func Export(ctx context.Context, client *bucket.Client) (map[string][]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	entries, err := client.ListTwice(ctx, recordsFolder)
+	entries, err := client.ListTwice(ctx, bundle.Folder)
 	if err != nil {
 		return nil, fmt.Errorf("list the rule groups' records: %w", err)
 	}

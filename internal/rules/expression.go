@@ -12,6 +12,7 @@ import (
 
 	"pail/internal/logs/logql/syntax"
 	"pail/internal/metrics/query"
+	"pail/internal/rules/template"
 )
 
 // What the text of a rule says about the rows that it reads.
@@ -109,7 +110,7 @@ func (r *Rule) hasFixedLabels() bool {
 			return false
 		}
 	}
-	return !mayQuery(r.Labels)
+	return !template.MayQuery(r.Labels)
 }
 
 // changingLabel matches a template that uses the value or the time, or that begins by printing all that it is given.

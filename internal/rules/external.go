@@ -14,7 +14,7 @@ import (
 // maxLinkBytes bounds what a link adds to each alert. A longer one leads to the list of alerts instead.
 const maxLinkBytes = 4 << 10
 
-// External is how the store is known outside. Templates have it as $externalURL and $externalLabels.
+// External is how the store is known outside. Templates have it as $ExternalURL and $ExternalLabels.
 type External struct {
 	URL    url.URL
 	Labels map[string]string

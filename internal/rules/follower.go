@@ -11,6 +11,7 @@ import (
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/rules/memory"
 	"pail/internal/sched"
 )
 
@@ -217,24 +218,24 @@ func (r *runner) lookIfDue(ctx context.Context, f follower, rule *Rule, i int, t
 func (r *runner) lookInTurn(ctx context.Context, f follower, rule *Rule, w window, recent bool) (found []finding, failed []loss, err error) {
 	defer round.Catch(&err)
 	tenant := f.group.Tenant
-	release, err := r.looking.take(ctx, tenant, int(min(1+r.Memory/lookBytes, maxLooks)))
+	release, err := r.looking.Take(ctx, tenant, int(min(1+r.Memory/lookBytes, maxLooks)))
 	if err != nil {
 		return nil, nil, err
 	}
 	defer release()
-	for retry := true; retry; retry = errors.Is(err, errOutgrown) {
-		if f.memory, err = reserveForPass(ctx, tenant, r.following.wanted, r.Account); err != nil {
+	for retry := true; retry; retry = errors.Is(err, memory.ErrOutgrown) {
+		if f.memory, err = memory.ReserveForPass(ctx, stateTenant+"/"+tenant, r.following.wanted, r.Account); err != nil {
 			break
 		}
 		func() {
-			defer f.memory.end()
+			defer f.memory.End()
 			ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 			defer cancel()
 			ctx, task := sched.Start(ctx, sched.ShortRead, stateTenant+"/"+tenant)
 			defer task.End()
 			found, failed, err = f.look(ctx, rule, w, recent)
 		}()
-		r.following.wanted = f.memory.wanted
+		r.following.wanted = f.memory.Wanted
 	}
 	return found, failed, err
 }

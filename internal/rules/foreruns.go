@@ -50,7 +50,7 @@ func (p *pass) fireAhead(ctx context.Context, r *Rule, result *Result, found []A
 		return
 	}
 	chosen = labelsOf(fired)
-	_ = p.alertRoom.hold(r.key, int64(alertBytes(result.Alerts)+alertBytes(fired)), func() error { // without room, they wait
+	_ = p.alertRoom.Hold(r.key, int64(alertBytes(result.Alerts)+alertBytes(fired)), func() error { // without room, they wait
 		alerts := run.take(ctx, *result, chosen, true)
 		for _, a := range result.Alerts {
 			if !chosen[a.Labels.Hash()] {

@@ -55,7 +55,7 @@ func (k *knownHold) get() (hold time.Duration, due bool) {
 func (m *Alertmanager) ask(ctx context.Context, tenant string, known *knownHold) {
 	waiting, cancel := context.WithTimeout(ctx, askWait)
 	defer cancel()
-	release, err := m.asking.take(waiting)
+	release, err := m.asking.Take(waiting)
 	if err != nil {
 		return
 	}

@@ -204,7 +204,7 @@ func (p *pass) admit(r *Rule, findings []finding) (complete bool) {
 			}
 		case news:
 			room -= alertBytes([]Alert{f.alert})
-			if room < 0 || !p.endRoom.hasRoom() {
+			if room < 0 || !p.endRoom.HasRoom() {
 				complete = false
 				continue
 			}

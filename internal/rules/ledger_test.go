@@ -92,7 +92,7 @@ func TestALateEpisodeWithoutRoomWaitsAndIsThenSent(t *testing.T) {
 	withRig(t, func(r *rig) {
 		t0 := r.load(hot)
 		node := r.newRuler()
-		node.ends.force(tenant, 1<<40)
+		node.ends.Force(tenant, 1<<40)
 		r.run(node)
 		until(t0, 100)
 		r.heat("1", plus(t0, 10), plus(t0, 40))
@@ -100,7 +100,7 @@ func TestALateEpisodeWithoutRoomWaitsAndIsThenSent(t *testing.T) {
 		until(t0, 300)
 		assert.Empty(r.t, r.story())
 		assert.Less(r.t, r.strongReads.Load()-before, int64(60), "no more than two passes for each evaluation")
-		node.ends.force(tenant, -1<<40)
+		node.ends.Force(tenant, -1<<40)
 		until(t0, 500)
 		assert.Equal(r.t, []string{"Hot true", "Hot false"}, r.story())
 	})

@@ -18,6 +18,7 @@ import (
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/rules/memory"
 	"pail/internal/sched"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
@@ -44,9 +45,9 @@ type Library struct {
 	refresh    *round.Shared[index]
 	emptyUntil atomic.Int64 // in Unix nanoseconds
 	// A tenant's shelf is parsed once, and only one large shelf at a time.
-	reading   tenantLocks
-	parsing   lock
-	memory    *budget // for the shelves
+	reading   round.Locks
+	parsing   round.Lock
+	memory    *memory.Budget // for the shelves
 	parseRoom int64
 	// admitGroups, unless it is nil, is asked before a change adds groups. It is set before the first change.
 	admitGroups func(tenant string) error
@@ -117,16 +118,16 @@ func (s *Shelf) Recorded() map[string]bool {
 // NewLibrary returns a Library that works until life ends.
 func NewLibrary(life context.Context, client *bucket.Client, random func() uint64) *Library {
 	l := &Library{client: client, random: random, shelves: map[string]*Shelf{}}
-	l.parsing = newLock(1)
+	l.parsing = round.NewLock(1)
 	l.within(math.MaxInt64/8, nil)
 	l.refresh = round.New(life, refreshGap, refreshTimeout, l.readIndex)
 	return l
 }
 
 // within keeps the shelves within about one and a half times some memory. It must be called before any is read.
-func (l *Library) within(memory int64, node *sched.Account) {
-	l.memory = newBudget("rule files", memory+memory/2, node).withFloor()
-	l.parseRoom = 2 * memory
+func (l *Library) within(bytes int64, node *sched.Account) {
+	l.memory = memory.NewBudget("rule files", bytes+bytes/2, node).WithFloor()
+	l.parseRoom = 2 * bytes
 }
 
 func (l *Library) readIndex(ctx context.Context) (index, error) {
@@ -214,7 +215,7 @@ func (l *Library) readShelf(ctx context.Context, tenant, key string) (*Shelf, er
 	if known := l.known(tenant); known.key == key {
 		return known, nil
 	}
-	release, err := l.reading.take(ctx, tenant, 1)
+	release, err := l.reading.Take(ctx, tenant, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -227,7 +228,7 @@ func (l *Library) readShelf(ctx context.Context, tenant, key string) (*Shelf, er
 	if err != nil {
 		return nil, err
 	}
-	l.memory.force(tenant, shelf.kept()-known.kept())
+	l.memory.Force(tenant, shelf.kept()-known.kept())
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.shelves[tenant] = shelf
@@ -243,13 +244,13 @@ func (l *Library) fetchShelf(ctx context.Context, tenant, key string, earlier *S
 		return nil, fmt.Errorf("read the rules of tenant %s: %w", tenant, err)
 	}
 	if ParseBytes(object.Data) > l.parseRoom/largePart {
-		release, err := l.parsing.take(ctx)
+		release, err := l.parsing.Take(ctx)
 		if err != nil {
 			return nil, err
 		}
 		defer release()
 	}
-	shelf, err := decodeWithin(tenant, key, object.Data, earlier, l.memory.share(tenant), l.parseRoom)
+	shelf, err := decodeWithin(tenant, key, object.Data, earlier, l.memory.Share(tenant), l.parseRoom)
 	if err != nil {
 		return nil, commit.Damage(key, err)
 	}

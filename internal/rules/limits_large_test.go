@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/rules/storable"
 	"pail/internal/sched"
 )
 
@@ -65,9 +66,8 @@ func TestOtherTenantsLeaveRoomForOneAlert(t *testing.T) {
 		node := NewRuler(config)
 		r.run(node)
 		for i := range tenants {
-			node.alerts.mu.Lock()
-			share, text := node.alerts.free/2, "groups:\n" // a refusal tells a tenant this figure
-			node.alerts.mu.Unlock()
+			free, _ := node.alerts.Usage()
+			share, text := free/2, "groups:\n" // a refusal tells a tenant this figure
 			for ; share > 220; share -= min(share, 500_000) {
 				text += fmt.Sprintf("- {name: g%d, interval: 10s, rules: [{alert: A, expr: vector(1), annotations: {a: %s}}]}\n", share, strings.Repeat("x", int(min(share, 500_000)-220)))
 			}
@@ -91,7 +91,7 @@ func TestAnyLabelsCanBeMadeStorable(t *testing.T) {
 					for i := range count {
 						b.Set(fmt.Sprint(i, strings.Repeat("n", sizes[0])), strings.Repeat(text, sizes[1]))
 					}
-					set := storable(b.Labels(), map[string]string{"severity": "page"}, len(addedToAlerts))
+					set := storable.Labels(b.Labels(), map[string]string{"severity": "page"}, len(addedToAlerts))
 					p := &pass{store: store{r}, group: &Group{Tenant: tenant}, contents: contents{state: &state{}}}
 					require.NoError(r.t, p.showAlerts(nil, []Alert{{Labels: set}}, 1), "%d %q %v", count, text, sizes)
 					require.Equal(r.t, "A page", set.Get("alertname")+" "+set.Get("severity"))

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/refusal"
+	"pail/internal/rules/memory"
 )
 
 // numbered repeats a text, with its number in place of each #.
@@ -126,24 +127,13 @@ func TestTheResultsOfAllGroupsShareTheNodesMemory(t *testing.T) {
 				assert.Equal(r.t, 2, working)
 
 				load(tenant, "")
-				for _, b := range []*budget{ruler.series, ruler.alerts} {
-					b.mu.Lock()
-					assert.NotContains(r.t, b.tenants, tenant)
-					b.mu.Unlock()
+				for _, b := range []*memory.Budget{ruler.series, ruler.alerts} {
+					_, tenants := b.Usage()
+					assert.NotContains(r.t, tenants, tenant)
 				}
 			})
 		})
 	}
-}
-
-func TestARuleThatFailsKeepsOnlyTheRoomThatItHad(t *testing.T) {
-	b := newBudget("series", 100, nil)
-	a := b.account(tenant)
-	require.NoError(t, a.hold("r", 10, func() error { return nil }))
-	require.ErrorIs(t, a.hold("r", 50, func() error { return errDown }), errDown)
-	assert.EqualValues(t, 90, b.free)
-	require.NoError(t, a.hold("r", 4, func() error { return nil }))
-	assert.EqualValues(t, 96, b.free)
 }
 
 func TestAPassThatCatchesUpIsFullByItsBytesToo(t *testing.T) {
@@ -249,7 +239,7 @@ func TestAnEditThroughANodeWithoutRoomForTheFileKeepsItsAlerts(t *testing.T) {
 		until(t0, 101)
 		kill()
 		small := r.newLibrary()
-		small.memory = newBudget("rule files", 100<<10, nil)
+		small.memory = memory.NewBudget("rule files", 100<<10, nil)
 		require.NoError(r.t, small.Change(r.t.Context(), tenant, map[string][]byte{"f": file(6)}))
 		r.start()
 		until(t0, 300)

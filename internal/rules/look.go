@@ -15,6 +15,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/metrics/query"
 	"pail/internal/metrics/series"
+	"pail/internal/rules/memory"
 )
 
 const (
@@ -209,7 +210,7 @@ type follower struct {
 	due           int64 // the row time up to which evaluations were due when the store last caught up
 	retention     time.Duration
 	alertmanagers []*Alertmanager // are only asked how long their routes wait
-	memory        *passMemory
+	memory        *memory.Pass
 	records       records
 	others        map[*Group]contents // the records that it has read
 }

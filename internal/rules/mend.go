@@ -13,6 +13,7 @@ import (
 
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
+	"pail/internal/rules/bundle"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
 )
@@ -153,10 +154,10 @@ func (m *Mending) Apply(ctx context.Context, client *bucket.Client) error {
 }
 
 // IsRecord reports whether a key is that of a group's record, or of a bundle. One that is damaged can be deleted, since its node builds it again from the group's state line.
-func IsRecord(key string) bool { return strings.HasPrefix(key, recordsFolder) }
+func IsRecord(key string) bool { return strings.HasPrefix(key, bundle.Folder) }
 
 func checkRecords(ctx context.Context, client *bucket.Client) error {
-	entries, err := client.ListAll(ctx, recordsFolder, "")
+	entries, err := client.ListAll(ctx, bundle.Folder, "")
 	if err != nil {
 		return fmt.Errorf("list the rule groups' records: %w", err)
 	}
@@ -168,8 +169,8 @@ func checkRecords(ctx context.Context, client *bucket.Client) error {
 			} else if err != nil {
 				return nil, fmt.Errorf("read %s: %w", e.Key, err)
 			}
-			if strings.HasPrefix(e.Key, bundlesFolder) {
-				_, err = decodeBundle(object.Data)
+			if bundle.IsBundle(e.Key) {
+				err = bundle.Check(object.Data)
 			} else {
 				_, err = decodeRecord(object.Data)
 			}

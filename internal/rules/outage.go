@@ -54,7 +54,7 @@ type outage struct {
 	before []pastOutage
 	// heard is what the quickest group showed when the node started. asking guards asked.
 	heard  []respite
-	asking lock
+	asking round.Lock
 	asked  bool
 	// peersShut says that every other ingester refused all clients at the last poll.
 	peersShut atomic.Bool
@@ -187,7 +187,7 @@ func (r *Ruler) tryStore(ctx context.Context) (err error) {
 // askQuickest has a node that has just started go by the state of the group that is evaluated most often, whichever node has that.
 // Its own groups may be slow or new, and so show nothing of an outage.
 func (r *runner) askQuickest(ctx context.Context) {
-	release, err := r.outage.asking.take(ctx)
+	release, err := r.outage.asking.Take(ctx)
 	if err != nil {
 		return
 	}

@@ -13,6 +13,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/metrics/query"
+	"pail/internal/rules/memory"
 )
 
 // The series that show alerts, as in Prometheus.
@@ -70,7 +71,7 @@ type pass struct {
 	readAhead, usesAhead bool
 	retention            time.Duration // the tenant's, or 0
 	rooms
-	memory *passMemory
+	memory *memory.Pass
 
 	rows, bytes             int             // of its samples
 	made                    map[string]int  // evaluations, by rule
@@ -89,7 +90,9 @@ func (p *pass) fork() *pass {
 	return &c
 }
 
-func (p *pass) full() bool { return p.memory.overdrawn() || p.rows >= passRows || p.bytes >= passBytes }
+func (p *pass) full() bool {
+	return p.memory.Overdrawn() || p.rows >= passRows || p.bytes >= memory.PassBytes
+}
 
 var (
 	// errQuery marks a query that was refused, and holds up its group.
@@ -101,9 +104,10 @@ var (
 )
 
 func (p *pass) newExpander() *expander {
-	e := &expander{store: p.store, results: p.results, tenant: p.group.Tenant, memory: p.memory, metered: map[string]string{}}
+	e := &expander{store: p.store, results: p.results, tenant: p.group.Tenant, memory: p.memory}
 	if p.latest != nil && p.latest.local != nil {
-		e.external = *p.latest.local.external
+		e.filler.ExternalURL = p.latest.local.external.URL
+		e.filler.ExternalLabels = p.latest.local.external.Labels
 	}
 	return e
 }
@@ -176,7 +180,7 @@ func (p *pass) turn(ctx context.Context, r *Rule, at int64) error {
 	began := time.Now()
 	result := p.state.Rules[r.key]
 	err := p.attempt(ctx, r, &result, at)
-	if errors.Is(err, errOutgrown) {
+	if errors.Is(err, memory.ErrOutgrown) {
 		return err
 	}
 	if ctx.Err() != nil || refused(err) && !p.lenient && result.Owed == 0 {
@@ -249,7 +253,7 @@ func (p *pass) count(err error) {
 }
 
 // query answers a rule's expression, and adds the answer to what is held.
-func (p *pass) query(ctx context.Context, r *Rule, at int64, held *loan) (promql.Vector, error) {
+func (p *pass) query(ctx context.Context, r *Rule, at int64, held *memory.Loan) (promql.Vector, error) {
 	found, err := p.answer(ctx, r, at)
 	if err == nil && p.group.Limit > 0 && len(found) > p.group.Limit {
 		err = refusal.OverLimit.Errorf("its %d series pass the group's limit of %d", len(found), p.group.Limit)
@@ -257,7 +261,7 @@ func (p *pass) query(ctx context.Context, r *Rule, at int64, held *loan) (promql
 	if err != nil {
 		return nil, err
 	}
-	return found, held.hold(vectorBytes(found))
+	return found, held.Hold(memory.VectorBytes(found))
 }
 
 var errSameLabels = refusal.Invalid.Errorf("two of its series have the same labels once the rule's are applied")
@@ -294,3 +298,19 @@ func (p *pass) evaluateRule(ctx context.Context, r *Rule, result *Result, at int
 	}
 	return p.record(ctx, r, result, at)
 }
+
+// rooms are the accounts that pay for a group's recorded series, active alerts and resolved alerts.
+type rooms struct{ seriesRoom, alertRoom, endRoom memory.Account }
+
+// keepRoomFor gives back the memory for the results of all other rules.
+func (r rooms) keepRoomFor(rules []*Rule) {
+	kept := make(map[string]bool, len(rules))
+	for _, rule := range rules {
+		kept[rule.key] = true
+	}
+	r.seriesRoom.KeepOnly(kept)
+	r.alertRoom.KeepOnly(kept)
+}
+
+// chargeEnds pays for a state's resolved alerts, room or not, since none may be dropped.
+func (r rooms) chargeEnds(s *state) { r.endRoom.Set("", int64(alertBytes(s.Resolved))) }

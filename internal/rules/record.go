@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -18,13 +17,13 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/metrics/series"
+	"pail/internal/rules/bundle"
 	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 )
 
 const (
-	recordsFolder = "rules/records/"
 	// A record is replaced at least once in renewEvery, which bounds what must be evaluated again if the state lines are lost.
 	renewEvery = time.Hour
 	sweepEvery = time.Hour
@@ -134,16 +133,26 @@ func readEstate(r *wire.Reader) (e estate) {
 // records are all groups' records.
 type records struct {
 	client *bucket.Client
-	ticket ticket
+	ticket bundle.Ticket
 }
 
-func recordKey(g *Group) string { return fmt.Sprintf("%s%x", recordsFolder, g.key) }
+func recordKey(g *Group) string { return fmt.Sprintf("%s%x", bundle.Folder, g.key) }
+
+func (id groupID) bundle() uint64 { return bundle.NumberOf(id) }
+
+func bundleKey(g *Group) string { return bundle.Key(g.id.bundle()) }
+
+func addressOf(g *Group) bundle.Address {
+	return bundle.Address{Bundle: bundleKey(g), Own: recordKey(g)}
+}
+
+func (s records) objects() bundle.Store { return bundle.Store{Client: s.client, Ticket: s.ticket} }
 
 // read returns a group's record, or bucket.ErrNotModified if that still has some tag.
 // One that is damaged, or is of an earlier group with the same names, has no state.
 func (s records) read(ctx context.Context, g *Group, tag string) (record, error) {
 	sched.Pause(ctx)
-	object, err := s.fetch(bucket.WithLimit(ctx, bucket.JobLimit), g, tag)
+	object, err := s.objects().Fetch(bucket.WithLimit(ctx, bucket.JobLimit), addressOf(g), tag)
 	if err != nil {
 		return record{}, fmt.Errorf("read the group's record: %w", err)
 	}
@@ -162,29 +171,6 @@ func (s records) contentsOf(ctx context.Context, g *Group) (contents, error) {
 	return found.contents, err
 }
 
-// fetch returns the bytes and the tag of a record, which are empty if there is none.
-func (s records) fetch(ctx context.Context, g *Group, tag string) (bucket.Object, error) {
-	if hasOwnObject(tag) {
-		if own, err := s.client.Get(ctx, recordKey(g), bucket.GetOptions{IfNoneMatch: tag}); !errors.Is(err, bucket.ErrNotFound) {
-			return own, err
-		}
-	}
-	b, _, err := s.readBundle(ctx, bundleKey(g))
-	if err != nil {
-		return bucket.Object{}, err
-	}
-	e, there := b[recordKey(g)]
-	if e.apart || !there { // the bundle may have been lost since it left
-		if own, err := s.client.Get(ctx, recordKey(g), bucket.GetOptions{}); !errors.Is(err, bucket.ErrNotFound) {
-			return own, err
-		}
-	}
-	if tag != "" && tag == e.tag() {
-		return bucket.Object{}, bucket.ErrNotModified
-	}
-	return bucket.Object{Data: e.record, ETag: e.tag()}, nil
-}
-
 // replace stores a record in place of the one with its tag, and returns it with its new one. After any error it may have been stored.
 func (s records) replace(ctx context.Context, g *Group, next record) (record, error) {
 	data, err := next.encode()
@@ -193,22 +179,11 @@ func (s records) replace(ctx context.Context, g *Group, next record) (record, er
 	}
 	sched.Pause(ctx)
 	next.stamp = next.state.Stamp
-	next.etag, err = s.put(bucket.WithLimit(ctx, bucket.JobLimit), g, next.etag, data)
+	next.etag, err = s.objects().Put(bucket.WithLimit(ctx, bucket.JobLimit), addressOf(g), next.etag, data)
 	if err != nil {
 		return next, fmt.Errorf("replace the group's record: %w", err)
 	}
 	return next, nil
-}
-
-func (s records) put(ctx context.Context, g *Group, old string, data []byte) (tag string, err error) {
-	if hasOwnObject(old) {
-		return s.client.Put(ctx, recordKey(g), data, bucket.Condition{IfMatch: old})
-	}
-	err = s.swap(ctx, bundleKey(g), swap{key: recordKey(g), tag: old, record: data})
-	if errors.Is(err, errApart) {
-		return s.client.Put(ctx, recordKey(g), data, bucket.Condition{IfAbsent: true})
-	}
-	return entry{record: data}.tag(), err
 }
 
 // sweep deletes the records of groups that are gone and have nothing left to say, once nothing has written them for as long as a deleted group is kept.
@@ -219,7 +194,7 @@ func (r *Ruler) sweep(ctx context.Context) error {
 	if err != nil || in.etag == "" {
 		return err
 	}
-	entries, err := r.Library.client.ListAll(ctx, recordsFolder, "")
+	entries, err := r.Library.client.ListAll(ctx, bundle.Folder, "")
 	if err != nil {
 		return err
 	}
@@ -248,7 +223,7 @@ func (r *Ruler) sweep(ctx context.Context) error {
 	isOld := func(e bucket.Entry) bool { return r.bucketTime().Sub(e.Modified) > keepDeletedFor }
 	for _, e := range entries {
 		switch {
-		case strings.HasPrefix(e.Key, bundlesFolder):
+		case bundle.IsBundle(e.Key):
 			shared = append(shared, e.Key)
 		case !present[e.Key] && isOld(e):
 			old = append(old, e)
@@ -264,15 +239,15 @@ func (r *Ruler) sweep(ctx context.Context) error {
 			unused = append(unused, e.Key)
 		}
 	}
-	isUnused := func(key string, e entry) bool {
+	isUnused := func(key string, data []byte) bool {
 		if present[key] {
 			return false
 		}
-		found, _ := decodeRecord(e.record) // an empty one is old
+		found, _ := decodeRecord(data) // an empty one is old
 		return r.bucketTime().Sub(time.UnixMilli(found.stamp)) > keepDeletedFor
 	}
 	err = round.Each(ctx, shared, lookupsAtOnce, func(ctx context.Context, key string) error {
-		return r.records().changeBundle(ctx, key, func(b bundle) { maps.DeleteFunc(b, isUnused) })
+		return r.records().objects().Prune(ctx, key, isUnused)
 	})
 	return errors.Join(err, r.Library.client.Delete(ctx, unused))
 }

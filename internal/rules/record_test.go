@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/rules/bundle"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 )
@@ -63,7 +63,7 @@ func (r *rig) oweAsARival(g *Group, owed time.Time, recorded ...labels.Labels) {
 }
 
 func (r *rig) recordKeys() (keys []string) {
-	entries, err := r.client.ListAll(r.t.Context(), recordsFolder, "")
+	entries, err := r.client.ListAll(r.t.Context(), bundle.Folder, "")
 	require.NoError(r.t, err)
 	for _, e := range entries {
 		keys = append(keys, e.Key)

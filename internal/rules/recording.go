@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"pail/internal/metrics/query"
-
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -17,20 +15,23 @@ import (
 
 	"pail/internal/base/refusal"
 	"pail/internal/metrics/chunk"
+	"pail/internal/metrics/query"
 	"pail/internal/metrics/series"
+	"pail/internal/rules/memory"
+	"pail/internal/rules/storable"
 	"pail/internal/signal"
 )
 
 // record evaluates a recording rule, if the node has room for its result. It changes nothing if it fails, unless that is only for some samples.
 func (p *pass) record(ctx context.Context, r *Rule, result *Result, at int64) error {
-	held := loan{from: p.memory}
-	defer held.giveBack()
+	held := memory.Loan{From: p.memory}
+	defer held.GiveBack()
 	found, err := p.query(ctx, r, at, &held)
 	if err != nil {
 		return err
 	}
 	found, invalid := validSamples(found)
-	return cmp.Or(p.seriesRoom.hold(r.key, r.recordedBytes(found), func() error { return p.keepSamples(r, result, found, at) }), invalid)
+	return cmp.Or(p.seriesRoom.Hold(r.key, r.recordedBytes(found), func() error { return p.keepSamples(r, result, found, at) }), invalid)
 }
 
 // validSamples returns those that can be stored, and an error if that is not all. A difference of histograms can be negative.
@@ -96,7 +97,7 @@ func (r *Rule) recordedBytes(found promql.Vector) int64 {
 	for name, text := range r.Labels {
 		added += len(name) + len(text)
 	}
-	return int64(added)*int64(len(found)) + contentBytes(found)
+	return int64(added)*int64(len(found)) + memory.ContentBytes(found)
 }
 
 func (r *Rule) relabel(found promql.Vector) error {
@@ -105,7 +106,7 @@ func (r *Rule) relabel(found promql.Vector) error {
 		for name, text := range r.Labels {
 			b.Set(name, text)
 		}
-		found[i].Metric = storable(b.Labels(), r.Labels, 0)
+		found[i].Metric = storable.Labels(b.Labels(), r.Labels, 0)
 	}
 	if found.ContainsSameLabelset() {
 		return errSameLabels
@@ -149,7 +150,7 @@ func (p *pass) write(samples promql.Vector, before []labels.Labels, at int64) er
 		for _, s := range all {
 			p.results.Add(s)
 		}
-		_ = p.memory.hold(sampleBytes * int64(len(all)))
+		_ = p.memory.Hold(memory.SampleBytes * int64(len(all)))
 	}
 	p.rows += len(all)
 	return nil
@@ -175,7 +176,7 @@ func (p *pass) encode(samples promql.Vector) error {
 	p.samples = append(p.samples, w.Chunks...)
 	for _, c := range w.Chunks {
 		p.bytes += len(c.Data)
-		_ = p.memory.hold(int64(len(c.Data))) // without room, the pass stops at its next answer
+		_ = p.memory.Hold(int64(len(c.Data))) // without room, the pass stops at its next answer
 	}
 	return nil
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"pail/internal/metrics/query"
+	"pail/internal/rules/memory"
+	"pail/internal/rules/template"
 )
 
 // rerun is one going over of a plan. Its rules are evaluated as a pass does it, but into memory alone.
@@ -42,7 +44,7 @@ func (f follower) run(ctx context.Context, p *plan, w window, rough bool) (*reru
 	if p.obstacle != "" {
 		return run, errUnsure
 	}
-	defer f.memory.mark()()
+	defer f.memory.Mark()()
 	run.results.Sift = run.sift
 	for _, t := range p.order {
 		run.begin(f, t)
@@ -319,8 +321,8 @@ func (t *track) evaluate(ctx context.Context, r *Rule, at int64) error {
 	case r.broken != nil:
 		return r.broken
 	case !r.Alerting:
-		held := loan{from: p.memory}
-		defer held.giveBack()
+		held := memory.Loan{From: p.memory}
+		defer held.GiveBack()
 		found, err := p.query(ctx, r, at, &held)
 		if err != nil {
 			return err
@@ -329,7 +331,7 @@ func (t *track) evaluate(ctx context.Context, r *Rule, at int64) error {
 		return p.keepSamples(r, result, found, at)
 	}
 	p.templates = p.newExpander()
-	if mayQuery(r.Labels) {
+	if template.MayQuery(r.Labels) {
 		p.templates.repeats = func(text string) bool { return t.group.isRepeatableIn(r, text) }
 	}
 	found, err := p.findOwnAlerts(ctx, r, at)

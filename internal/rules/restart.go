@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pail/internal/base/round"
 	"pail/internal/store/catalog"
 )
 
@@ -182,14 +183,14 @@ func isAnotherStart(started, known time.Time, a Alert) bool {
 
 // knownStart is what an Alertmanager last said of its start. Groups that ask together share one request.
 type knownStart struct {
-	turn             lock
+	turn             round.Lock
 	started, askedAt time.Time
 	// withheld says that the last request that did not run out of time got no start. One that did may only have waited for its turn.
 	withheld atomic.Bool
 }
 
 func (m *Alertmanager) startOf(tenant string) *knownStart {
-	found, _ := m.starts.LoadOrStore(tenant, &knownStart{turn: newLock(1)})
+	found, _ := m.starts.LoadOrStore(tenant, &knownStart{turn: round.NewLock(1)})
 	return found.(*knownStart)
 }
 
@@ -199,7 +200,7 @@ func (m *Alertmanager) startedAt(ctx context.Context, tenant string) time.Time {
 	ctx, cancel := context.WithTimeout(ctx, askWait)
 	defer cancel()
 	known := m.startOf(tenant)
-	release, err := known.turn.take(ctx)
+	release, err := known.turn.Take(ctx)
 	if err != nil {
 		return time.Time{}
 	}
@@ -215,7 +216,7 @@ func (m *Alertmanager) startedAt(ctx context.Context, tenant string) time.Time {
 }
 
 func (m *Alertmanager) readStart(ctx context.Context, tenant string) time.Time {
-	release, err := m.asking.take(ctx)
+	release, err := m.asking.Take(ctx)
 	if err != nil {
 		return time.Time{}
 	}

@@ -16,6 +16,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"pail/internal/base/round"
+	"pail/internal/rules/bundle"
+	"pail/internal/rules/memory"
 	"pail/internal/sched"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -77,10 +79,10 @@ type Ruler struct {
 	destinations destinations
 	ownTransport http.RoundTripper // to tenants' own Alertmanagers, if it is not the usual one
 	// Alerts have a budget of their own, so that no recording rule can keep one from firing.
-	series, alerts, ends *budget
-	runners              *budget
-	looking              tenantLocks // which followers hold
-	batchers             [bundles]batcher
+	series, alerts, ends *memory.Budget
+	runners              *memory.Budget
+	looking              round.Locks // which followers hold
+	batchers             [bundle.Count]bundle.Batcher
 	// reachedAt is when the last poll began that the bucket has answered, or nil.
 	reachedAt atomic.Pointer[time.Time]
 	// crowdedSince is since when some group has found no room for its runner. Only Run uses it.
@@ -153,12 +155,12 @@ func NewRuler(cfg Config) *Ruler {
 	// A result is held beside the one before it, and an alert also in the encoded state and on its way out.
 	r := &Ruler{
 		Config: cfg, store: store{cfg.Backend}, meters: newMeters(cfg.Registerer), started: time.Now(),
-		series:  newBudget("recorded series", cfg.Memory/2, cfg.Account),
-		alerts:  newBudget("alerts", max(cfg.Memory/8, 4*maxAlertBytes), cfg.Account).withFloor(),
-		runners: newBudget("groups", roomForRunners(cfg.Memory), cfg.Account).withFloor(),
-		ends:    newBudget("resolved alerts", max(cfg.Memory/16, 2*maxAlertBytes), cfg.Account).withFloor(),
+		series:  memory.NewBudget("recorded series", cfg.Memory/2, cfg.Account),
+		alerts:  memory.NewBudget("alerts", max(cfg.Memory/8, 4*maxAlertBytes), cfg.Account).WithFloor(),
+		runners: memory.NewBudget("groups", roomForRunners(cfg.Memory), cfg.Account).WithFloor(),
+		ends:    memory.NewBudget("resolved alerts", max(cfg.Memory/16, 2*maxAlertBytes), cfg.Account).WithFloor(),
 	}
-	r.outage.asking = newLock(1)
+	r.outage.asking = round.NewLock(1)
 	r.destinations.byTenant = map[string]destination{}
 	cfg.Library.admitGroups = r.admitGroups
 	return r
@@ -209,7 +211,7 @@ func (r *Ruler) Run(ctx context.Context) {
 		r.deletions.follow(r.Members)
 		for _, n := range r.assign(runners) {
 			running.Go(func() {
-				defer r.runners.force(n.group.Load().Tenant, -n.to.runnerBytes())
+				defer r.runners.Force(n.group.Load().Tenant, -n.to.runnerBytes())
 				n.run(ctx)
 			})
 		}
@@ -351,7 +353,7 @@ func (r *Ruler) assign(runners map[groupKey]*runner) (added []*runner) {
 			continue
 		}
 		to := r.destinationOf(g.Tenant)
-		if !r.runners.take(g.Tenant, to.runnerBytes()) {
+		if !r.runners.Take(g.Tenant, to.runnerBytes()) {
 			crowded = append(crowded, g)
 			continue
 		}

@@ -1,6 +1,6 @@
 // Package rules keeps tenants' alerting and recording rules in the bucket, evaluates them, and notifies Alertmanagers.
 //
-// Each group has one record, in an object that is replaced with If-Match (bundle.go). It holds each rule's cursor, alerts and live series,
+// Each group has one record, in an object that is replaced with If-Match (package bundle). It holds each rule's cursor, alerts and live series,
 // the samples of the last pass, and the ledger of episodes. A node takes a group forward in these steps (runner.go, commit.go):
 //
 //  1. It makes a strong read.
@@ -68,6 +68,7 @@ import (
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
 	"pail/internal/metrics/query"
+	"pail/internal/rules/template"
 	"pail/internal/sched/regex"
 )
 
@@ -323,8 +324,8 @@ func checkNodes(n *yaml.Node) error {
 	if err := checkKeys(n); err != nil {
 		return err
 	}
-	if strings.Count(n.Value, "{{") > maxTemplateBytes/len("{{.}}") {
-		return fmt.Errorf("line %d passes the limit of %d KiB for a template", n.Line, maxTemplateBytes>>10)
+	if strings.Count(n.Value, "{{") > template.MaxBytes/len("{{.}}") {
+		return fmt.Errorf("line %d passes the limit of %d KiB for a template", n.Line, template.MaxBytes>>10)
 	}
 	for _, child := range n.Content {
 		if err := checkNodes(child); err != nil {
@@ -358,7 +359,7 @@ func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Grou
 		maps.Copy(r.Labels, from.Labels)
 		maps.Copy(r.Labels, f.Labels)
 		r.place = len(g.Rules)
-		r.queries = r.Alerting && (mayQuery(r.Labels) || mayQuery(r.Annotations))
+		r.queries = r.Alerting && (template.MayQuery(r.Labels) || template.MayQuery(r.Annotations))
 		if err := r.compile(grown, languageOf(file)); err != nil {
 			r.broken = refusal.Invalid.Errorf("%.*s", maxErrorBytes/2, err)
 			r.reads = nil

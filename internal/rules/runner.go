@@ -12,6 +12,8 @@ import (
 
 	"pail/internal/base/round"
 	"pail/internal/metrics/query"
+	"pail/internal/rules/bundle"
+	"pail/internal/rules/memory"
 	"pail/internal/sched"
 	"pail/internal/store/bucket"
 )
@@ -21,12 +23,9 @@ const (
 	// of them are left out, so that the present does not wait for them.
 	maxBehind = 6 * time.Hour
 	oldTime   = 5 * time.Minute
-	// A pass that is catching up commits once it has gone on this long, or has this many rows or bytes.
-	passTime  = 2 * time.Second
-	passRows  = 100_000
-	passBytes = 8 << 20
-	// leastPassMemory is what a small pass reserves, and so bounds how many a tenant has under way. Few come near passBytes.
-	leastPassMemory = passBytes / 4
+	// A pass that is catching up commits once it has gone on this long, or has this many rows, or memory.PassBytes.
+	passTime = 2 * time.Second
+	passRows = 100_000
 	// refusalTimeout is how long a query that is refused, while the store works,
 	// holds up its group. After that its rule fails and the others go on.
 	refusalTimeout = 30 * time.Second
@@ -83,7 +82,7 @@ type runner struct {
 
 func (r *Ruler) newRunner(g *Group, to destination) *runner {
 	n := &runner{Ruler: r, store: r.storeOf(g), to: to, outbox: newOutbox(len(to.alertmanagers))}
-	n.rooms = rooms{r.series.account(g.Tenant), r.alerts.account(g.Tenant), r.ends.account(g.Tenant)}
+	n.rooms = rooms{r.series.Account(g.Tenant), r.alerts.Account(g.Tenant), r.ends.Account(g.Tenant)}
 	n.outbox.node = r.Node
 	n.lastWords = make([]lastWords, len(to.alertmanagers))
 	n.grace.stalls = r.stalls.Load()
@@ -184,12 +183,12 @@ func (r *runner) run(ctx context.Context) {
 // Thousands may wait, so it holds neither a second goroutine meanwhile, nor a text that may have been replaced.
 func (r *runner) stepInTurn(ctx context.Context, tenant string, deleted bool, edited <-chan struct{}) error {
 	asked := time.Now()
-	memory, err := reserveForPass(ctx, tenant, r.wanted, r.Account)
+	memory, err := memory.ReserveForPass(ctx, stateTenant+"/"+tenant, r.wanted, r.Account)
 	r.noteWait(deleted, asked)
 	if err != nil {
 		return err
 	}
-	defer memory.end()
+	defer memory.End()
 	g := r.group.Load()
 	select {
 	case <-edited:
@@ -259,21 +258,21 @@ func (r *runner) due(g *Group) int64 { return g.dueBy(r.dueBy(g)) }
 func (r *runner) dueBy(g *Group) int64 { return r.now().Add(-g.delay()).UnixMilli() }
 
 // step makes the evaluations that are owed and those that are due, or as many as fit in a pass.
-func (r *runner) step(ctx context.Context, g *Group, memory *passMemory) error {
+func (r *runner) step(ctx context.Context, g *Group, reserved *memory.Pass) error {
 	ctx, task := sched.Start(ctx, sched.ShortRead, stateTenant+"/"+g.Tenant)
 	defer task.End()
-	t := ticket{batcher: &r.batchers[g.id.bundle()]}
-	t.arrived = t.batcher.expect()
-	defer t.arrived()
-	if hasOwnObject(r.etag) {
-		t.arrived()
+	t := bundle.Ticket{Batcher: &r.batchers[g.id.bundle()]}
+	t.Arrived = t.Batcher.Expect()
+	defer t.Arrived()
+	if bundle.HasOwnObject(r.etag) {
+		t.Arrived()
 	}
 	began, dueBy := time.Now(), r.dueBy(g)
 	until := g.dueBy(dueBy)
 	if err := r.refresh(ctx, g, r.tolerated(g)); err != nil {
 		r.refusedSince = time.Time{}
 		if r.state == nil && r.outbox.postedETag() == "" {
-			t.arrived()
+			t.Arrived()
 			r.keepFiring(ctx, g)
 		}
 		return err
@@ -298,13 +297,13 @@ func (r *runner) step(ctx context.Context, g *Group, memory *passMemory) error {
 		r.followLate(g, until)
 		return nil
 	}
-	p, err := r.newPass(ctx, g, dueBy, memory)
+	p, err := r.newPass(ctx, g, dueBy, reserved)
 	if err != nil {
 		return err
 	}
 	err = r.work(ctx, p)
-	r.wanted = memory.wanted
-	if errors.Is(err, errOutgrown) {
+	r.wanted = reserved.Wanted
+	if errors.Is(err, memory.ErrOutgrown) {
 		return nil // the next step waits for more memory
 	}
 	if err != nil {
@@ -368,7 +367,7 @@ func (r *runner) post(episodes []Alert, etag string, sureUntil time.Time) {
 	}
 }
 
-func (r *runner) newPass(ctx context.Context, g *Group, dueBy int64, memory *passMemory) (*pass, error) {
+func (r *runner) newPass(ctx context.Context, g *Group, dueBy int64, memory *memory.Pass) (*pass, error) {
 	until, texts := g.dueBy(dueBy), g.textsSince(r.state.lastOfAll())
 	if g.deleted && !r.grace.isLeft(r.stalls.Load()) {
 		g, texts = g.withoutPast(), nil

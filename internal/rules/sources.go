@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"pail/internal/rules/template"
 	"pail/internal/sched/regex"
 )
 
@@ -172,7 +173,7 @@ var metricName = regexp.MustCompile(`[a-zA-Z_:][\w:]*`)
 
 // queriedByLabels returns a selector for each word that may name a metric in a query of the rule's labels. No page waits for the sources of an annotation.
 func (r *Rule) queriedByLabels() (reads []selector) {
-	if !r.queries || !mayQuery(r.Labels) {
+	if !r.queries || !template.MayQuery(r.Labels) {
 		return nil
 	}
 	for _, text := range slices.Sorted(maps.Values(r.Labels)) {

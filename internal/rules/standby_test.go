@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/round"
+	"pail/internal/rules/bundle"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -90,7 +91,7 @@ type unreadable struct {
 }
 
 func (u unreadable) Get(ctx context.Context, key string, options bucket.GetOptions) (bucket.Object, error) {
-	if u.now.Load() && !strings.HasPrefix(key, recordsFolder) {
+	if u.now.Load() && !strings.HasPrefix(key, bundle.Folder) {
 		return bucket.Object{}, errDown
 	}
 	return u.Bucket.Get(ctx, key, options)

@@ -40,7 +40,7 @@ const listsAtOnce = 4
 type shownStates struct {
 	mu       sync.Mutex
 	byTenant map[string]map[groupKey]shownState
-	listing  tenantLocks
+	listing  round.Locks
 }
 
 type shownState struct {
@@ -60,7 +60,7 @@ func (r *Ruler) Status(ctx context.Context, tenant string, wanted func(*Group) b
 	} else if err := caughtUp.Wait(); err != nil {
 		return nil, err
 	}
-	release, err := r.shown.listing.take(ctx, tenant, listsAtOnce)
+	release, err := r.shown.listing.Take(ctx, tenant, listsAtOnce)
 	if err != nil {
 		return nil, fmt.Errorf("wait for the tenant's other lists of rules: %w", err)
 	}

@@ -11,6 +11,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/metrics/query"
 	"pail/internal/metrics/series"
+	"pail/internal/rules/memory"
 )
 
 const (
@@ -22,7 +23,6 @@ const (
 	quickStretch = 10 * time.Second
 	// stretchBytes bounds the labels and histograms in all the stretches of a pass.
 	stretchBytes = 32 << 20
-	sampleBytes  = 64
 	// maxSideBySide bounds the evaluations in a stretch that needs a query for each. Their answers are all held before they are paid for.
 	maxSideBySide = 8
 )
@@ -148,7 +148,7 @@ func (p *pass) readStretch(ctx context.Context, r *Rule, from int64) *stretch {
 	s.to = from + more*step
 	matrix, err := p.readRange(ctx, r, s)
 	samples, bytes := matrix.TotalSamples(), matrixBytes(matrix)
-	if err != nil || !s.sideBySide && slices.ContainsFunc(matrix, isOfOneSender) || samples > 2*room || bytes > stretchBytes/shares || !p.memory.take(int64(bytes+samples*sampleBytes)) {
+	if err != nil || !s.sideBySide && slices.ContainsFunc(matrix, isOfOneSender) || samples > 2*room || bytes > stretchBytes/shares || !p.memory.Take(int64(bytes+samples*memory.SampleBytes)) {
 		p.reach[r.key] = max(more/2, 1)
 		return s
 	} else if time.Since(began) < quickStretch {

@@ -1,7 +1,16 @@
-package rules
+// Package bundle stores rule groups' records in the bucket, several to an object. It does not look inside them.
+//
+// A bundle has the records of the groups that share a node and are due in the same second, so that one put replaces them all:
+//
+//  1. Store.Fetch returns a record with its tag.
+//  2. Store.Put joins the node's other puts to that bundle, and waits briefly for those that are expected (batch.go).
+//  3. One of them reads the bundle, swaps each record whose tag is unchanged, and stores it with If-Match.
+//
+// So each record behaves as an object of its own would: of rivals that replace one version, only one wins.
+// A record that grows too large moves to an object of its own, for good. See journal/rule-bundles.md.
+package bundle
 
 import (
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -12,19 +21,17 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"pail/internal/base/wire"
+	"pail/internal/rules/memory"
 	"pail/internal/store/bucket"
 )
 
-// A bundle is an object with the records of several groups. Those have the same node and are due in the same second, so one
-// put replaces all their records. A record is replaced only if it is still the one that its pass began with, and the bundle only
-// with If-Match, so each record behaves as an object of its own would. See journal/rule-bundles.md.
 const (
-	bundlesFolder = recordsFolder + "bundle-"
-	// bundles is a multiple of 60, so that a bundle's groups have the same second of the minute. It is a part of the stored format.
-	bundles = 16 * 60
+	bundlesFolder = Folder + "bundle-"
+	// Count is a multiple of 60, so that a bundle's groups have the same second of the minute. It is a part of the stored format.
+	Count = 16 * 60
 	// A record that would pass one of these moves to an object of its own, for good.
-	maxBundledRecord = 256 << 10
-	maxBundleBytes   = leastPassMemory
+	MaxRecordBytes = 256 << 10
+	maxBundleBytes = memory.LeastForPass
 	// bundleTries is how often a node tries to replace a bundle while others change it.
 	bundleTries = 8
 	// bundledTag begins the tag of a record in a bundle. Any other's tag is its object's ETag.
@@ -37,9 +44,20 @@ var (
 	errApart = errors.New("the record has left its bundle")
 )
 
-func (id groupID) bundle() uint64 { return xxh3.Hash(id[:]) % bundles }
+// NumberOf returns the bundle of the group that has an id.
+func NumberOf(id [16]byte) uint64 { return xxh3.Hash(id[:]) % Count }
 
-func bundleKey(g *Group) string { return fmt.Sprintf("%s%03d", bundlesFolder, g.id.bundle()) }
+// Key returns the key of the object that holds a bundle.
+func Key(number uint64) string { return fmt.Sprintf("%s%03d", bundlesFolder, number) }
+
+// IsBundle reports whether a key in Folder is that of a bundle, and not of one record.
+func IsBundle(key string) bool { return strings.HasPrefix(key, bundlesFolder) }
+
+// Check returns what is wrong with the bytes of a bundle.
+func Check(data []byte) error {
+	_, err := decodeBundle(data)
+	return err
+}
 
 // bundle has its entries by the key that each record would have alone.
 type bundle map[string]entry
@@ -57,7 +75,7 @@ func (e entry) tag() string {
 	return fmt.Sprintf("%s%x", bundledTag, sha256.Sum256(e.record))
 }
 
-func hasOwnObject(tag string) bool { return tag != "" && !strings.HasPrefix(tag, bundledTag) }
+func HasOwnObject(tag string) bool { return tag != "" && !strings.HasPrefix(tag, bundledTag) }
 
 func (b bundle) encode() []byte {
 	return bundleFormat.Seal(func(w *wire.Writer) {
@@ -103,40 +121,10 @@ func (b bundle) apply(s swap) error {
 		return nil
 	case old.tag() != s.tag:
 		return bucket.ErrConflict
-	case old.apart || len(s.record) > maxBundledRecord || size > maxBundleBytes:
+	case old.apart || len(s.record) > MaxRecordBytes || size > maxBundleBytes:
 		b[s.key] = entry{record: old.record, apart: true}
 		return errApart
 	}
 	b[s.key] = entry{record: s.record}
 	return nil
-}
-
-// readBundle takes one that is missing or damaged for empty, so that its groups build their records again.
-func (s records) readBundle(ctx context.Context, key string) (b bundle, etag string, err error) {
-	object, err := s.client.Get(ctx, key, bucket.GetOptions{})
-	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
-		return nil, "", err
-	}
-	b, _ = decodeBundle(object.Data)
-	return b, object.ETag, nil
-}
-
-// changeBundle stores what a function makes of the latest bundle. It may call that several times.
-func (s records) changeBundle(ctx context.Context, key string, change func(bundle)) error {
-	for range bundleTries {
-		old, etag, err := s.readBundle(ctx, key)
-		if err != nil {
-			return err
-		}
-		next := maps.Clone(old)
-		change(next)
-		if maps.EqualFunc(old, next, func(a, b entry) bool { return a.apart == b.apart && slices.Equal(a.record, b.record) }) {
-			return nil
-		}
-		_, err = s.client.Put(ctx, key, next.encode(), bucket.Condition{IfAbsent: etag == "", IfMatch: etag})
-		if !errors.Is(err, bucket.ErrConflict) {
-			return err
-		}
-	}
-	return bucket.ErrConflict
 }

@@ -1,10 +1,17 @@
-package rules
+// Package template expands the templates in alerts' labels and annotations, as Prometheus does, within limits.
+//
+// A template is first rewritten to pass every value and every round of a loop through a counter (meter.go). Prometheus's
+// own expander then runs that. Functions that can do far more than the size of their arguments pay before they run.
+//
+// The limits are on work and never on time, so every node gives an alert the same labels.
+// A template that fails or is stopped gives its error as its text, and the alert still fires.
+package template
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
+	"net/url"
 	"reflect"
 	"regexp"
 	"regexp/syntax"
@@ -14,63 +21,68 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/template"
+	prometheus "github.com/prometheus/prometheus/template"
 
 	"pail/internal/base/refusal"
-	"pail/internal/metrics/query"
 	"pail/internal/sched"
 	"pail/internal/sched/regex"
 )
 
-// Templates are limited in work, not in time, so that all nodes give an alert the
-// same labels. A unit is about a byte that a template reads or makes.
+// A unit of work is about a byte that a template reads or makes.
 const (
-	maxTemplateBytes = 16 << 10
-	maxPatternBytes  = 1 << 10
-	templateWork     = 2 << 20   // for one template and one series
-	groupWork        = 256 << 20 // for all of one evaluation of a group
-	stepWork         = 64
-	valueWork        = 16
-	queryWork        = 16 << 10
+	MaxBytes        = 16 << 10
+	maxMessageBytes = 1000 // of an error that stands in for a template
+	maxPatternBytes = 1 << 10
+	MaxWork         = 2 << 20   // for one template and one series
+	MaxGroupWork    = 256 << 20 // for all of one evaluation of a group
+	stepWork        = 64
+	valueWork       = 16
+	queryWork       = 16 << 10
 )
 
 var (
-	errTemplateWork = refusal.OverLimit.Errorf("it passes the limit of %d MiB of work for a template", templateWork>>20)
-	errGroupWork    = refusal.OverLimit.Errorf("the group's templates pass the limit of %d MiB of work for an evaluation", groupWork>>20)
+	ErrWork      = refusal.OverLimit.Errorf("it passes the limit of %d MiB of work for a template", MaxWork>>20)
+	ErrGroupWork = refusal.OverLimit.Errorf("the group's templates pass the limit of %d MiB of work for an evaluation", MaxGroupWork>>20)
 )
 
-// expander fills in the templates of one evaluation of a group.
-type expander struct {
-	// repeats, for a follower, reports whether only late rows can have changed a query's answer.
-	repeats  func(text string) bool
-	store    store
-	results  *query.Overlay
-	tenant   string
-	external External
-	memory   *passMemory
-	spent    int
-	metered  map[string]string // by the template's text
+// Expander fills in the templates of one evaluation of a group. It is for one goroutine.
+type Expander struct {
+	// ExternalURL and ExternalLabels are what templates have under those names.
+	ExternalURL    url.URL
+	ExternalLabels map[string]string
+
+	spent   int
+	metered map[string]string // by the template's text
 }
 
-// expand fills in templates for one series. One that fails gives its error, so that the alert
-// still fires. But labels are an alert's identity, so they wait for a query that may work later.
-func (e *expander) expand(ctx context.Context, templates map[string]string, areLabels bool, s promql.Sample, at int64) (map[string]string, error) {
+// Querier answers the queries of one run of one template.
+type Querier interface {
+	// Query answers an instant query in PromQL.
+	Query(ctx context.Context, text string, at time.Time) (promql.Vector, error)
+	// Hold pays for the memory of an answer that the template will be given.
+	Hold(found promql.Vector) error
+	// End follows the run. An error says that its result must not be used, even as a message.
+	End() error
+}
+
+// Expand fills in templates for one series. One that fails gives its error, so that the alert still fires.
+// It calls begin before it runs each.
+func (e *Expander) Expand(ctx context.Context, templates map[string]string, s promql.Sample, at int64, begin func() Querier) (map[string]string, error) {
 	expanded := maps.Clone(templates)
 	for name, text := range templates {
 		if e.spent += valueWork; strings.Contains(text, "{{") {
-			x := &expansion{expander: e, answers: loan{from: e.memory}}
+			x := &expansion{Expander: e, querier: begin()}
 			result, err := x.run(ctx, name, text, s, at)
-			x.answers.giveBack()
-			e.spent += min(x.work, templateWork)
-			if areLabels && x.refused != nil || errors.Is(x.refused, errOutgrown) {
-				return nil, x.refused
+			e.spent += min(x.work, MaxWork)
+			if refused := x.querier.End(); refused != nil {
+				return nil, refused
 			} else if err != nil {
-				result = fmt.Sprintf("<cannot expand the template: %.*s>", maxErrorBytes, err)
+				result = fmt.Sprintf("<cannot expand the template: %.*s>", maxMessageBytes, err)
 			}
 			expanded[name] = strings.ToValidUTF8(result, "\uFFFD")
 		}
-		if e.spent > groupWork {
-			return nil, errGroupWork
+		if e.spent > MaxGroupWork {
+			return nil, ErrGroupWork
 		} else if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
@@ -80,30 +92,32 @@ func (e *expander) expand(ctx context.Context, templates map[string]string, areL
 
 // expansion is one run of one template.
 type expansion struct {
-	*expander
+	*Expander
+	querier Querier
 	work    int
-	answers loan
-	refused error // by a query that may work later
 }
 
 func (x *expansion) run(ctx context.Context, name, text string, s promql.Sample, at int64) (result string, err error) {
-	if len(text) > maxTemplateBytes {
-		return "", refusal.OverLimit.Errorf("it passes the limit of %d KiB for a template", maxTemplateBytes>>10)
+	if len(text) > MaxBytes {
+		return "", refusal.OverLimit.Errorf("it passes the limit of %d KiB for a template", MaxBytes>>10)
 	}
 	if err := sched.Yield(ctx); err != nil {
 		return "", err
 	}
 	x.work = valueWork * len(text) // it is parsed for every series
+	if x.metered == nil {
+		x.metered = map[string]string{}
+	}
 	if x.metered[text] == "" {
 		if x.metered[text], err = meter(text); err != nil {
 			return "", err
 		}
 	}
-	data := template.AlertTemplateData(s.Metric.Map(), x.external.Labels, x.external.URL.String(), s)
-	t := template.NewTemplateExpander(ctx, x.metered[text], name, data, model.Time(at), x.query, &x.external.URL, nil)
+	data := prometheus.AlertTemplateData(s.Metric.Map(), x.ExternalLabels, x.ExternalURL.String(), s)
+	t := prometheus.NewTemplateExpander(ctx, x.metered[text], name, data, model.Time(at), x.query, &x.ExternalURL, nil)
 	t.Funcs(map[string]any{chargeFunc: x.charge, "printf": x.printf, "match": x.match, "reReplaceAll": x.reReplaceAll})
-	if result, err = t.Expand(); x.work > templateWork {
-		return "", errTemplateWork
+	if result, err = t.Expand(); x.work > MaxWork {
+		return "", ErrWork
 	}
 	return result, err
 }
@@ -112,17 +126,17 @@ func (x *expansion) run(ctx context.Context, name, text string, s promql.Sample,
 func (x *expansion) spend(factors ...int) error {
 	product := 1
 	for _, f := range factors {
-		product = min(product*min(f, templateWork+1), templateWork+1)
+		product = min(product*min(f, MaxWork+1), MaxWork+1)
 	}
-	if x.work += product; x.work > templateWork {
-		return errTemplateWork
+	if x.work += product; x.work > MaxWork {
+		return ErrWork
 	}
 	return nil
 }
 
 // charge is given every value that a metered template uses or makes.
 func (x *expansion) charge(v any) (any, error) {
-	return v, x.spend(stepWork + sizeOf(reflect.ValueOf(v), templateWork))
+	return v, x.spend(stepWork + sizeOf(reflect.ValueOf(v), MaxWork))
 }
 
 // sizeOf returns about how long a value is when printed. It stops counting past a limit.
@@ -153,20 +167,12 @@ func (x *expansion) query(ctx context.Context, text string, at time.Time) (promq
 	if err := x.spend(queryWork); err != nil {
 		return nil, err
 	}
-	found, err := x.store.promQL(ctx, x.tenant, text, at, x.results)
-	if err == nil && x.repeats != nil && (len(found) > 1 || !x.repeats(text)) { // the order of several is left to chance
-		x.refused = errUnsure
-		return nil, errUnsure
-	}
-	if mayPass(err) {
-		x.refused = err
-	}
+	found, err := x.querier.Query(ctx, text, at)
 	for i := 0; i < len(found) && err == nil; i++ {
 		err = x.spend(valueWork + int(found[i].Metric.ByteSize()))
 	}
 	if err == nil {
-		err = x.answers.hold(vectorBytes(found))
-		x.refused = err
+		err = x.querier.Hold(found)
 	}
 	return found, err
 }
@@ -178,19 +184,19 @@ var verbFlags = regexp.MustCompile(`%[-+# .*\[\]0-9]*`)
 func (x *expansion) printf(format string, args ...any) (string, error) {
 	largest := 0
 	for _, arg := range args {
-		largest = max(largest, sizeOf(reflect.ValueOf(arg), templateWork))
+		largest = max(largest, sizeOf(reflect.ValueOf(arg), MaxWork))
 	}
 	for _, flags := range verbFlags.FindAllString(format, -1) {
 		padding := 0 // of every element of the argument
 		for digits := range strings.FieldsFuncSeq(flags, func(r rune) bool { return r < '0' || r > '9' }) {
 			n, _ := strconv.Atoi(digits) // the largest int if it is too long
-			padding += min(n, templateWork)
+			padding += min(n, MaxWork)
 		}
 		for i := 0; i < len(args) && strings.Contains(flags, "*"); i++ {
 			if v := reflect.ValueOf(args[i]); v.CanInt() {
-				padding += int(min(max(v.Int(), -v.Int(), 0), templateWork))
+				padding += int(min(max(v.Int(), -v.Int(), 0), MaxWork))
 			} else if v.CanUint() {
-				padding += int(min(v.Uint(), templateWork))
+				padding += int(min(v.Uint(), MaxWork))
 			}
 		}
 		if err := x.spend(largest, 1+padding/valueWork); err != nil {
@@ -246,8 +252,8 @@ func (x *expansion) reReplaceAll(pattern, replacement, text string) (string, err
 
 var queryCall = regexp.MustCompile(`\{\{([^}]|\}[^}])*\bquery\b`)
 
-// mayQuery reports whether any of some templates may call query.
-func mayQuery(templates map[string]string) bool {
+// MayQuery reports whether any of some templates may call query.
+func MayQuery(templates map[string]string) bool {
 	for _, text := range templates {
 		if strings.Contains(text, "query") && queryCall.MatchString(text) {
 			return true

@@ -1,4 +1,8 @@
-package rules
+// Package storable makes the labels of a rule's results fit the limits on a stored series.
+//
+// It cuts long values, drops labels if it must, and adds a hash of the original set, so that series which differed still do.
+// Labels that fit are returned as they are. The result depends on the labels alone, so every node gives the same.
+package storable
 
 import (
 	"cmp"
@@ -22,17 +26,14 @@ const (
 	// Only a value of over longBytes is cut, and cutBytes of it are kept.
 	longBytes = maxLabelBytes / maxLabels
 	cutBytes  = 100
-	// cutLabel holds a hash of the labels that a series had before any were cut.
-	cutLabel = "pail_cut"
+	// CutLabel holds a hash of the labels that a series had before any were cut.
+	CutLabel = "pail_cut"
 )
 
-// addedToAlerts are the labels that an alert gains in the series that show it.
-var addedToAlerts = []string{model.MetricNameLabel, stateLabel}
-
-// storable returns labels that can be stored with some more. They may come from any log line, and one
+// Labels returns labels that can be stored with some more. They may come from any log line, and one
 // series must not fail its whole rule. So it cuts the longest values and, if that is not enough, drops
 // labels that the rule does not set. Series that differed still do.
-func storable(set labels.Labels, own map[string]string, more int) labels.Labels {
+func Labels(set labels.Labels, own map[string]string, more int) labels.Labels {
 	fits := func(count, bytes int) bool { return count+more <= maxLabels && bytes+more*cutBytes <= maxLabelBytes }
 	bytes, valid := 0, true
 	set.Range(func(l labels.Label) {
@@ -43,16 +44,16 @@ func storable(set labels.Labels, own map[string]string, more int) labels.Labels 
 		return set
 	}
 	mark := markOf(set)
-	b := labels.NewBuilder(labels.EmptyLabels()).Set(cutLabel, mark)
+	b := labels.NewBuilder(labels.EmptyLabels()).Set(CutLabel, mark)
 	count := 1
-	bytes = storedBytes(labels.Label{Name: cutLabel, Value: mark})
+	bytes = storedBytes(labels.Label{Name: CutLabel, Value: mark})
 	for _, l := range byWorth(set, own) {
 		l.Value = strings.ToValidUTF8(l.Value, "\uFFFD")
 		if len(l.Value) > longBytes && bytes+storedBytes(l) > maxLabelBytes/2 {
 			l.Value = cut(l.Value)
 		}
 		size := storedBytes(l)
-		if l.Name != "" && l.Name != cutLabel && utf8.ValidString(l.Name) && fits(count+1, bytes+size) {
+		if l.Name != "" && l.Name != CutLabel && utf8.ValidString(l.Name) && fits(count+1, bytes+size) {
 			b.Set(l.Name, l.Value)
 			count++
 			bytes += size
@@ -61,8 +62,8 @@ func storable(set labels.Labels, own map[string]string, more int) labels.Labels 
 	return b.Labels()
 }
 
-// shortenAll cuts every long value, and reports whether there was any.
-func shortenAll(found promql.Vector) (changed bool) {
+// ShortenAll cuts every long value, and reports whether there was any.
+func ShortenAll(found promql.Vector) (changed bool) {
 	for i, s := range found {
 		b := labels.NewBuilder(s.Metric)
 		long := false
@@ -73,7 +74,7 @@ func shortenAll(found promql.Vector) (changed bool) {
 			}
 		})
 		if long {
-			found[i].Metric = b.Set(cutLabel, markOf(s.Metric)).Labels()
+			found[i].Metric = b.Set(CutLabel, markOf(s.Metric)).Labels()
 			changed = true
 		}
 	}

@@ -1,4 +1,4 @@
-package rules
+package bundle
 
 import (
 	"cmp"
@@ -9,14 +9,14 @@ import (
 	"pail/internal/base/round"
 )
 
-// A pass that only records waits for the others of its bundle for one part in lingerPart of its interval, and at most maxLinger.
+// A pass that only records waits for the others of its bundle for one part in LingerPart of its interval, and at most MaxLinger.
 const (
-	lingerPart = 60
-	maxLinger  = time.Second
+	LingerPart = 60
+	MaxLinger  = time.Second
 )
 
-// batcher makes one put of the swaps that a node's groups ask of a bundle at about the same time. It bears only on cost.
-type batcher struct {
+// Batcher makes one put of the swaps that a node's groups ask of a bundle at about the same time. It bears only on cost.
+type Batcher struct {
 	mu       sync.Mutex
 	expected int    // passes that are under way, and may yet ask
 	open     *batch // or nil
@@ -33,8 +33,8 @@ type batch struct {
 	err      error
 }
 
-// expect has batches wait for a pass, until the function that it returns is first called.
-func (b *batcher) expect() (arrived func()) {
+// Expect has batches wait for a pass, until the function that it returns is first called.
+func (b *Batcher) Expect() (arrived func()) {
 	add := func(n int) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
@@ -46,7 +46,7 @@ func (b *batcher) expect() (arrived func()) {
 }
 
 // join adds a swap to the open batch. The first to join one must store it.
-func (b *batcher) join(s swap, linger time.Duration) (joined *batch, place int) {
+func (b *Batcher) join(s swap, linger time.Duration) (joined *batch, place int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	deadline := time.Now().Add(linger)
@@ -60,13 +60,13 @@ func (b *batcher) join(s swap, linger time.Duration) (joined *batch, place int) 
 }
 
 // seal waits until the batch before has been stored, and the open one is complete or overdue.
-func (b *batcher) seal(ctx context.Context) (stored func()) {
+func (b *Batcher) seal(ctx context.Context) (stored func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for ctx.Err() == nil && (b.storing || b.expected > 0 && time.Until(b.open.deadline) > 0) {
 		changed, wait := b.changed.Next(), time.Until(b.open.deadline)
 		if b.storing {
-			wait = maxLinger
+			wait = MaxLinger
 		}
 		b.mu.Unlock()
 		round.Wait(ctx, changed, wait)
@@ -81,19 +81,19 @@ func (b *batcher) seal(ctx context.Context) (stored func()) {
 	}
 }
 
-// ticket is a pass's place at its bundle's batcher. The zero ticket shares no put.
-type ticket struct {
-	batcher *batcher
-	arrived func()
-	linger  time.Duration
+// Ticket is a pass's place at its bundle's batcher. The zero ticket shares no put.
+type Ticket struct {
+	Batcher *Batcher
+	Arrived func()
+	Linger  time.Duration
 }
 
 // swap replaces a record in a bundle.
-func (s records) swap(ctx context.Context, key string, asked swap) error {
-	b := cmp.Or(s.ticket.batcher, new(batcher))
-	joined, place := b.join(asked, s.ticket.linger)
-	if s.ticket.arrived != nil {
-		s.ticket.arrived()
+func (s Store) swap(ctx context.Context, key string, asked swap) error {
+	b := cmp.Or(s.Ticket.Batcher, new(Batcher))
+	joined, place := b.join(asked, s.Ticket.Linger)
+	if s.Ticket.Arrived != nil {
+		s.Ticket.Arrived()
 	}
 	if place == 0 {
 		defer b.seal(ctx)()
@@ -103,7 +103,7 @@ func (s records) swap(ctx context.Context, key string, asked swap) error {
 	return cmp.Or(joined.err, joined.outcomes[place])
 }
 
-func (s records) storeBatch(ctx context.Context, key string, sealed *batch) {
+func (s Store) storeBatch(ctx context.Context, key string, sealed *batch) {
 	defer close(sealed.done)
 	defer round.Catch(&sealed.err)
 	sealed.outcomes = make([]error, len(sealed.swaps))
