@@ -40,6 +40,14 @@ func (s *Server) eventOf(r *http.Request, caller *access.Caller) (e audit.Event,
 	return e, err
 }
 
+// Author names whoever has made a request, as its event does.
+func (s *Server) Author(r *http.Request) string {
+	if caller, _ := s.identify(r); caller != nil { // the route has refused any other, if authentication is on
+		return caller.Title()
+	}
+	return "anonymous"
+}
+
 // beginChange records a request that may change something, which must not be served after an error.
 func (s *Server) beginChange(r *http.Request, route Route, caller *access.Caller) (end func(outcome string), err error) {
 	e, err := s.eventOf(r, caller)

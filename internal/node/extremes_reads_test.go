@@ -40,6 +40,8 @@ var routeFamilies = []family{
 	{`POST /api/v1/deletions(|/preview)`, parameters("signal=metrics&match[]=b", promQL, "match[]", "signal")},
 	{`(POST|PUT) /api/v1/admin/tsdb/delete_series`, parameters("match[]=b", promQL, "match[]", "")},
 	{`(POST|PUT) /loki/api/v1/delete`, parameters(`query={a="c"}`, logQL, "query", "")},
+	{`POST /api/v1/silences`, parameters(`labels={"a":"b"}&duration=1h`, nil, "", "labels duration comment")},
+	{`GET /api/v1/silences|DELETE /api/v1/silences/{id}`, noInputs},
 	{`PUT /api/v1/rules/files/{name}|POST ` + namespaces + `/{namespace}`, ruleInputs},
 	{`(GET|DELETE) (/api/v1/(rules|alerts|rules/files|rules/files/{name})|` + namespaces + `(|/{namespace}|/{namespace}/{group}))`,
 		parameters("", nil, "", "type file[] rule_group[] rule_name[]")},

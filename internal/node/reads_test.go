@@ -256,6 +256,7 @@ func (d dataset) readRules(r *rig) {
 	require.Empty(r, rules[0].LastError+rules[1].LastError)
 	r.sameInAnyOrder(want, describe(slices.Concat(rules[0].Alerts, rules[1].Alerts)), "the rules' alerts")
 	r.sameInAnyOrder(want, describe(get[data[struct{ Alerts []alert }]](r, "/api/v1/alerts").Data.Alerts), "the alerts")
+	assert.Empty(r, get[data[[]any]](r, "/api/v1/silences").Data)
 	r.must(http.MethodDelete, "/api/v1/rules/files/"+name, "", nil)
 }
 

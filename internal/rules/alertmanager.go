@@ -44,6 +44,7 @@ type Alertmanager struct {
 	starts     sync.Map    // a knownStart for each tenant
 	hidesStart atomic.Bool // its last answer did not say when it started
 	asking     round.Lock
+	silencing  round.Lock
 	warnOnce   sync.Once // of a status that cannot be read
 }
 
@@ -59,7 +60,7 @@ func NewAlertmanager(base string) (*Alertmanager, error) {
 	transport.IdleConnTimeout = 2 * resendEvery
 	client := outgoing.Client(transport, sendTimeout)
 	client.CheckRedirect = sameMethod
-	return &Alertmanager{base: u, name: access.Origin(base), client: client, asking: round.NewLock(1)}, nil
+	return &Alertmanager{base: u, name: access.Origin(base), client: client, asking: round.NewLock(1), silencing: round.NewLock(silencesAtOnce)}, nil
 }
 
 // Through has m make its requests by another transport, and returns m. Call it before m is used.
@@ -143,7 +144,7 @@ func (m *Alertmanager) post(ctx context.Context, tenant string, alerts []Alert, 
 
 // postList returns the time of the reply, which is zero if it has none.
 func (m *Alertmanager) postList(ctx context.Context, tenant string, list []notification) (replied time.Time, err error) {
-	response, err := m.call(ctx, tenant, http.MethodPost, "alerts", list)
+	response, err := m.call(ctx, tenant, http.MethodPost, url.URL{Path: "alerts"}, list)
 	if err != nil {
 		return replied, err
 	}
@@ -153,7 +154,7 @@ func (m *Alertmanager) postList(ctx context.Context, tenant string, list []notif
 }
 
 // call makes a request of the API for a tenant. It sends a value as JSON, unless that is nil.
-func (m *Alertmanager) call(ctx context.Context, tenant, method, path string, value any) (*http.Response, error) {
+func (m *Alertmanager) call(ctx context.Context, tenant, method string, route url.URL, value any) (*http.Response, error) {
 	var body io.Reader
 	if value != nil {
 		encoded, err := json.Marshal(value)
@@ -162,7 +163,9 @@ func (m *Alertmanager) call(ctx context.Context, tenant, method, path string, va
 		}
 		body = bytes.NewReader(encoded)
 	}
-	request, err := http.NewRequestWithContext(ctx, method, m.base.JoinPath("api/v2", path).String(), body)
+	target := m.base.JoinPath("api/v2", route.Path)
+	target.RawQuery = strings.Trim(target.RawQuery+"&"+route.RawQuery, "&")
+	request, err := http.NewRequestWithContext(ctx, method, target.String(), body)
 	if err != nil {
 		return nil, m.withoutURL(err)
 	}

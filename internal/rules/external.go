@@ -61,11 +61,13 @@ func (e External) describe(g *Group, alerts []Alert) []Alert {
 }
 
 func (e External) linkTo(r *Rule) string {
-	view := "metrics"
+	view, text := "metrics", r.Expr
 	if r.logs != nil {
 		view = "logs"
+	} else if r.spans != nil {
+		view, text = "traces", r.spans.query.Text
 	}
-	if view += "?q=" + url.QueryEscape(r.Expr); len(view) > maxLinkBytes || r.spans != nil {
+	if view += "?q=" + url.QueryEscape(text); len(view) > maxLinkBytes {
 		view = "alerts"
 	}
 	return e.URL.String() + "/#/" + view

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -107,7 +108,7 @@ type alertmanagerStatus struct {
 }
 
 func (m *Alertmanager) readStatus(ctx context.Context, tenant string) (status alertmanagerStatus, err error) {
-	response, err := m.call(ctx, tenant, http.MethodGet, "status", nil)
+	response, err := m.call(ctx, tenant, http.MethodGet, url.URL{Path: "status"}, nil)
 	if err != nil {
 		return status, err
 	}

@@ -82,6 +82,7 @@ type Ruler struct {
 	series, alerts, ends *memory.Budget
 	runners              *memory.Budget
 	looking              round.Locks // which followers hold
+	silencing            round.Locks // which requests about silences hold
 	batchers             [bundle.Count]bundle.Batcher
 	// reachedAt is when the last poll began that the bucket has answered, or nil.
 	reachedAt atomic.Pointer[time.Time]

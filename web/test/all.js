@@ -7,4 +7,5 @@ import './services.js';
 import './find.js';
 import './cluster.js';
 import './people.js';
+import './silences.js';
 import './operating.js';

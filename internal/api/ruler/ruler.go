@@ -1,4 +1,4 @@
-// Package ruler serves rules: Prometheus's /api/v1/rules and /api/v1/alerts, and
+// Package ruler serves rules: Prometheus's /api/v1/rules and /api/v1/alerts, silences, and
 // the routes for loading rules: Pail's own, Mimir's and Loki's.
 package ruler
 
@@ -28,6 +28,7 @@ const errNoFile = notFound("the tenant has no rule file with that name")
 // call is one request.
 type call struct {
 	*rules.Ruler
+	server *api.Server
 	r      *http.Request
 	tenant string
 }
@@ -53,13 +54,16 @@ func Register(s *api.Server, ruler *rules.Ruler) {
 			var data any
 			tenant, err := s.Tenant(r.Header)
 			if err == nil {
-				data, err = serve(call{ruler, r, tenant}, rules.PaidBy(ctx, api.Payer(r)))
+				data, err = serve(call{ruler, s, r, tenant}, rules.PaidBy(ctx, api.Payer(r)))
 			}
 			reply(w, data, err)
 		})
 	}
 	route("GET /api/v1/rules", api.Read, call.rules)
 	route("GET /api/v1/alerts", api.Read, call.alerts)
+	route("GET /api/v1/silences", api.Read, call.listSilences)
+	route("POST /api/v1/silences", api.Rules, call.addSilence)
+	route("DELETE /api/v1/silences/{id}", api.Rules, call.endSilence)
 	route("GET /api/v1/rules/files", api.Read, call.listFiles)
 	route("GET /api/v1/rules/files/{name}", api.Read, call.getFile)
 	route("PUT /api/v1/rules/files/{name}", api.Rules, call.putFile)

@@ -1,6 +1,6 @@
 import { useState } from 'preact/hooks';
 import { getData } from '../lib/api';
-import { ago, count, duration, number, whole } from '../lib/format';
+import { ago, count, duration, number, whole, type Labels } from '../lib/format';
 import { useLoad } from '../lib/load';
 import { Card, LabelList, Stat, Table } from '../parts/bits';
 import { Related, useServicesFor } from '../parts/Related';
@@ -8,6 +8,7 @@ import { Await, Empty } from '../parts/states';
 import { Annotations } from './Annotations';
 import { History } from './History';
 import { linesOf, queryLink, sinceBefore, stateOf, states, tones, type Group, type Rule } from './rules';
+import { isSilenced, NewSilence, Silences, useSilences, type Silencing } from './Silences';
 
 const reloadEvery = 10;
 const maxRows = 200;
@@ -26,7 +27,7 @@ export function Alerts() {
         ) : (
           <Empty title="No rules">
             Load alerting and recording rules, in Prometheus's format, with <code>pail rules</code>. They may be in
-            PromQL or LogQL.
+            PromQL, LogQL or TraceQL.
           </Empty>
         )
       }
@@ -40,6 +41,8 @@ function Overview({ groups }: { groups: Group[] }) {
   const [firing, pending] = ['firing', 'pending'].map((state) => alerts.filter((a) => a.state === state).length);
   const failing = all.filter((rule) => stateOf(rule) === 'failing').length;
   const undelivered = new Set(all.flatMap((rule) => rule.undelivered ?? []));
+  const silences = useSilences(!undelivered.size && all.some((rule) => rule.type === 'alerting'), reloadEvery);
+  const [chosen, choose] = useState<Labels>();
   return (
     <>
       {[...undelivered].map((why) => (
@@ -64,7 +67,9 @@ function Overview({ groups }: { groups: Group[] }) {
         />
         <Stat name="Rules" value={whole(all.length)} detail={`in ${count(groups.length, 'group')}`} />
       </div>
-      {alerts.length > 0 && <Active rules={all} />}
+      {chosen && <NewSilence labels={chosen} onClose={() => choose(undefined)} />}
+      {alerts.length > 0 && <Active rules={all} silences={silences} onSilence={choose} />}
+      <Silences of={silences} />
       <History reloadEvery={reloadEvery} />
       <Rules rules={all} />
     </>
@@ -84,7 +89,8 @@ function useFilter(label: string) {
   return [input, (...texts: string[]) => texts.some((t) => t.toLowerCase().includes(text))] as const;
 }
 
-function Active({ rules }: { rules: Rule[] }) {
+function Active(props: { rules: Rule[]; silences: Silencing; onSilence: (labels: Labels) => void }) {
+  const { rules, silences, onSilence } = props;
   const [filter, passes] = useFilter('Filter the alerts');
   const alerts = rules
     .flatMap((rule) => (rule.alerts ?? []).map((alert) => ({ ...alert, rule, range: sinceBefore([alert]) })))
@@ -94,21 +100,28 @@ function Active({ rules }: { rules: Rule[] }) {
     alerts.map((alert) => alert.labels),
     () => ({ from: Date.now() - 3600_000, to: Date.now() }),
   );
-  const rows = alerts
-    .slice(0, maxRows)
-    .map(({ labels: { alertname, ...labels }, ...alert }) => [
-      <Badge state={alert.state} />,
-      <a href={queryLink(alert.rule, alert.range)}>{alertname}</a>,
-      <Annotations of={alert.annotations ?? {}} />,
-      <LabelList labels={labels} />,
-      number(Number(alert.value.replace('Inf', 'Infinity'))),
-      ago(Date.parse(alert.activeAt)),
-      <Related labels={labels} services={services} range={alert.range} logs={linesOf(alert.rule, labels)} />,
-    ]);
+  const rows = alerts.slice(0, maxRows).map(({ labels: { alertname, ...labels }, ...alert }) => [
+    <Badge state={alert.state} />,
+    <a href={queryLink(alert.rule, alert.range)}>{alertname}</a>,
+    <Annotations of={alert.annotations ?? {}} />,
+    <LabelList labels={labels} />,
+    number(Number(alert.value.replace('Inf', 'Infinity'))),
+    ago(Date.parse(alert.activeAt)),
+    <Related labels={labels} services={services} range={alert.range} logs={linesOf(alert.rule, labels)} />,
+    isSilenced(silences, { alertname, ...labels }) ? (
+      <Badge state="silenced" />
+    ) : (
+      silences.mayChange && (
+        <button class="link" onClick={() => onSilence({ alertname, ...labels })}>
+          Silence
+        </button>
+      )
+    ),
+  ]);
   return (
     <Card title="Active alerts" aside={filter}>
       <div class="stacked">
-        <Table head={['State', 'Alert', 'About', 'Labels', '~>Value', '>Began', '>']} rows={rows} />
+        <Table head={['State', 'Alert', 'About', 'Labels', '~>Value', '>Began', '>', '>']} rows={rows} />
       </div>
       <More than={alerts.length} />
     </Card>

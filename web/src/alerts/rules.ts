@@ -53,8 +53,13 @@ export function sinceBefore(alerts: Alert[] = []): Params {
   return { from: `now-${hours}h`, to: undefined };
 }
 
+/** Only in a rule can TraceQL have an offset. */
+const withoutOffset = (query: string) => query.replace(/\s+offset\s+\w+$/, '');
+
 export const queryLink = (rule: Rule, range = sinceBefore(rule.alerts)) =>
-  href(/logql/i.test(rule.language) ? 'logs' : 'metrics', { q: rule.query, ...range });
+  rule.language === 'traceql'
+    ? href('traces', { q: withoutOffset(rule.query), ...range })
+    : href(/logql/i.test(rule.language) ? 'logs' : 'metrics', { q: rule.query, ...range });
 
 /** The query of the lines behind an alert, if its rule is about logs. */
 export function linesOf(rule: Rule, { service_name: service }: Labels): string | undefined {

@@ -76,8 +76,12 @@ export async function get<T>(path: string, args: Arguments = {}, signal?: AbortS
   }
 }
 
-async function ask<T>(url: URL, signal: AbortSignal): Promise<T> {
-  const reply = await send(url, { signal }).catch((err: Error) => {
+/** Asks for a change. */
+export const change = (method: 'POST' | 'DELETE', path: string, args: Arguments = {}) =>
+  ask(address(path, args), AbortSignal.timeout(timeout), method);
+
+async function ask<T>(url: URL, signal: AbortSignal, method = 'GET'): Promise<T> {
+  const reply = await send(url, { signal, method }).catch((err: Error) => {
     throw new Refusal(0, err.message);
   });
   if (reply.status === 401) rejections.set(rejections.value + 1);
