@@ -12,6 +12,7 @@ import (
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
 	"pail/internal/metrics/query"
+	"pail/internal/rules/rulefile"
 	"pail/internal/rules/template"
 	"pail/internal/sched/regex"
 	"pail/internal/signal"
@@ -161,15 +162,15 @@ type choice struct {
 
 func chosenBy(d signal.Deletion) []choice {
 	chosen := slices.Repeat([]choice{{kind: d.Kind}}, max(len(d.Selectors), 1))
-	grown := growth{room: selectorBytes / keptPart}
+	grown := rulefile.Growth{Room: selectorBytes / rulefile.KeptPart}
 	for i, text := range d.Selectors {
 		c := &chosen[i]
 		if d.Kind == signal.Logs {
-			expr, _ := logql.ParseWithin(text, grown.regexps()) // it may be too large
+			expr, _ := logql.ParseWithin(text, grown.Regexps()) // it may be too large
 			if q, ok := expr.(*syntax.LogQuery); ok {
 				c.matchers = q.Matchers
 			}
-		} else if d.Kind != signal.Traces && query.CheckText(grown.regexps(), text) == nil {
+		} else if d.Kind != signal.Traces && query.CheckText(grown.Regexps(), text) == nil {
 			matchers, _ := query.Parser.ParseMetricSelector(text) // it was parsed when it was made
 			for _, given := range matchers {
 				if m, err := regex.From(given); err == nil {
@@ -187,9 +188,9 @@ func (p *plan) mayRead(c choice) bool {
 
 // matchers returns those that are kept of each of the rule's selectors.
 func (r *Rule) matchers() [][]*regex.Matcher {
-	all := streamsOf(r.logs)
-	for _, s := range r.reads {
-		all = append(all, slices.Concat(s.names, s.others))
+	all := streamsOf(r.Logs)
+	for _, s := range r.Reads {
+		all = append(all, slices.Concat(s.Names, s.Others))
 	}
 	return all
 }
@@ -214,12 +215,12 @@ func streamsOf(expr syntax.Expr) [][]*regex.Matcher {
 // mayReadChosen reports whether the rule's expression or labels may read the rows of a signal that pass some matchers.
 func (r *Rule) mayReadChosen(kind signal.Kind, chosen []*regex.Matcher) bool {
 	if kind == signal.Traces {
-		return r.spans != nil
+		return r.Spans != nil
 	}
-	if kind != signal.Logs && template.MayQuery(r.Labels) || kind == signal.WholeTenant && r.spans != nil {
+	if kind != signal.Logs && template.MayQuery(r.Labels) || kind == signal.WholeTenant && r.Spans != nil {
 		return true
 	}
-	ofSignal := kind == signal.WholeTenant || (kind == signal.Logs) == (r.logs != nil)
+	ofSignal := kind == signal.WholeTenant || (kind == signal.Logs) == (r.Logs != nil)
 	return ofSignal && slices.ContainsFunc(r.matchers(), func(own []*regex.Matcher) bool { return !rulesOut(own, chosen) && !rulesOut(chosen, own) })
 }
 

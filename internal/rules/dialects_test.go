@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pail/internal/rules/rulefile"
 )
 
 func TestFilesForOtherSystemsGiveTheSameGroups(t *testing.T) {
@@ -93,16 +95,16 @@ func TestAStoredFileWithAMisplacedKeyIsStillRead(t *testing.T) {
 }
 
 func TestEverySpellingOfALineBreakCostsTheSame(t *testing.T) {
-	want := ParseBytes([]byte(strings.Repeat("-\n", 100)))
+	want := rulefile.ParseBytes([]byte(strings.Repeat("-\n", 100)))
 	for _, end := range []string{"\r", "\r\n", "\u0085", "\u2028", "\u2029"} {
-		assert.Equal(t, want, ParseBytes([]byte(strings.Repeat("-"+end, 100))), "%q", end)
+		assert.Equal(t, want, rulefile.ParseBytes([]byte(strings.Repeat("-"+end, 100))), "%q", end)
 	}
-	assert.Equal(t, want, ParseBytes([]byte("\xff\xfe"+strings.Repeat("-\x00\x28\x20", 100))), "in UTF-16")
+	assert.Equal(t, want, rulefile.ParseBytes([]byte("\xff\xfe"+strings.Repeat("-\x00\x28\x20", 100))), "in UTF-16")
 }
 
 func TestAChangePaysForItsRegularExpressions(t *testing.T) {
 	withRig(t, func(r *rig) {
-		ctx := PaidBy(r.t.Context(), func(int64) error { return errDown })
+		ctx := rulefile.PaidBy(r.t.Context(), func(int64) error { return errDown })
 		for _, expr := range []string{`up{job=~"a.{900}"}`, `count_over_time({service_name="a"} |~ "a.{900}" [1m])`} {
 			_, err := r.library.SetGroup(ctx, tenant, Mimir.File("n"), []byte("{name: g, rules: [{alert: A, expr: '"+expr+"'}]}"))
 			assert.Equal(r.t, errDown, err)

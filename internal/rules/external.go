@@ -62,10 +62,10 @@ func (e External) describe(g *Group, alerts []Alert) []Alert {
 
 func (e External) linkTo(r *Rule) string {
 	view, text := "metrics", r.Expr
-	if r.logs != nil {
+	if r.Logs != nil {
 		view = "logs"
-	} else if r.spans != nil {
-		view, text = "traces", r.spans.query.Text
+	} else if r.Spans != nil {
+		view, text = "traces", r.Spans.Text()
 	}
 	if view += "?q=" + url.QueryEscape(text); len(view) > maxLinkBytes {
 		view = "alerts"

@@ -8,10 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/refusal"
+	"pail/internal/rules/rulefile"
 )
 
 func parseFile(tenant, file string, text []byte) (File, error) {
-	return parseNewFile(tenant, file, text, &growth{room: math.MaxInt64}, Reading{})
+	return parseNewFile(tenant, file, text, &rulefile.Growth{Room: math.MaxInt64}, Reading{})
 }
 
 func TestARuleThatMayMeanEitherLanguageIsRefusedUnlessItIsStored(t *testing.T) {

@@ -41,7 +41,7 @@ const (
 
 // looksEvery returns the least time between two looks of the first follower. A line counts only in the windows that hold it.
 func (r *Rule) looksEvery() time.Duration {
-	if r.readsEvents() {
+	if r.ReadsEvents() {
 		return 10 * time.Second
 	}
 	return 30 * time.Second

@@ -12,6 +12,7 @@ import (
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
+	"pail/internal/rules/rulefile"
 	"pail/internal/store/bucket"
 )
 
@@ -245,7 +246,7 @@ func decodeWithin(tenant, key string, data []byte, earlier *Shelf, room, parseRo
 			continue
 		}
 		f.Text = bytes.Clone(f.Text) // later shelves take the file over, and must not keep all of data with it
-		if ParseBytes(f.Text) > parseRoom {
+		if rulefile.ParseBytes(f.Text) > parseRoom {
 			shelf.Files[i] = f.failing(tenant, errors.New("it has too many entries for this node's memory: divide it, or raise --memory"))
 		} else if shelf.Files[i], err = f.parse(tenant, room); err != nil {
 			shelf.Files[i] = f.failing(tenant, err)
@@ -280,7 +281,7 @@ func (f File) failing(tenant string, why error) File {
 	g.Rules = []*Rule{{Name: f.Name, key: "file", broken: refusal.Invalid.Errorf("this node can neither evaluate nor show the file's rules: %.*s", maxErrorBytes/2, why)}}
 	g.byKey = map[string]*Rule{"file": g.Rules[0]}
 	f.Groups = []*Group{g}
-	f.kept = int64(len(f.Text)) + groupBytes
+	f.kept = int64(len(f.Text)) + rulefile.GroupBytes
 	return f
 }
 

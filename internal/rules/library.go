@@ -19,6 +19,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/rules/memory"
+	"pail/internal/rules/rulefile"
 	"pail/internal/sched"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
@@ -243,7 +244,7 @@ func (l *Library) fetchShelf(ctx context.Context, tenant, key string, earlier *S
 	if err != nil {
 		return nil, fmt.Errorf("read the rules of tenant %s: %w", tenant, err)
 	}
-	if ParseBytes(object.Data) > l.parseRoom/largePart {
+	if rulefile.ParseBytes(object.Data) > l.parseRoom/largePart {
 		release, err := l.parsing.Take(ctx)
 		if err != nil {
 			return nil, err
@@ -272,7 +273,7 @@ func (s *Shelf) kept() (bytes int64) {
 	for _, t := range s.past {
 		bytes += t.bytes() + t.kept
 	}
-	return bytes + s.linkBytes + groupBytes*int64(len(s.deleted))
+	return bytes + s.linkBytes + rulefile.GroupBytes*int64(len(s.deleted))
 }
 
 // validName leaves out the length, with which it would take 6 MB.
@@ -318,10 +319,10 @@ func newFile(ctx context.Context, tenant, name string, text []byte, how Reading)
 	case !short || namespace == "" || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
 		return File{}, refusal.Invalid.Errorf("%q cannot name a namespace: use up to 200 printable characters", namespace)
 	}
-	grown := growth{room: math.MaxInt64}
-	grown.pay, _ = ctx.Value(payerKey{}).(func(int64) error)
+	grown := rulefile.Growth{Room: math.MaxInt64}
+	grown.Pay = rulefile.PayerIn(ctx)
 	f, err := parseNewFile(tenant, name, text, &grown, how)
-	return f, cmp.Or(grown.refused, err)
+	return f, cmp.Or(grown.Refused, err)
 }
 
 // change stores the files that a function makes of the tenant's latest shelf, and returns the new one. It may call that several times.
@@ -372,7 +373,7 @@ func (l *Library) withParsed(tenant string, s *Shelf, files []File) *Shelf {
 	c := *s
 	c.Files = slices.Clone(s.Files)
 	for i, old := range c.Files {
-		if old.unread == nil || !slices.ContainsFunc(files, func(f File) bool { return f.Name == old.Name }) || ParseBytes(old.Text) > l.parseRoom {
+		if old.unread == nil || !slices.ContainsFunc(files, func(f File) bool { return f.Name == old.Name }) || rulefile.ParseBytes(old.Text) > l.parseRoom {
 			continue
 		}
 		if parsed, err := old.parse(tenant, l.parseRoom); err == nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/refusal"
+	"pail/internal/rules/expression"
 	"pail/internal/rules/memory"
 )
 
@@ -67,7 +68,7 @@ func TestARuleIsNotTriedAgainstEveryNameOfALargeGroup(t *testing.T) {
 	require.NoError(t, err)
 	rules := groups[0].Rules
 	names := map[string]bool{}
-	for i := range maxTriedNames {
+	for i := range expression.MaxTriedNames {
 		names[fmt.Sprint("m", i)] = true
 	}
 	assert.False(t, rules[2].mayRead(names))

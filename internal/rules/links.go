@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"pail/internal/rules/rulefile"
 )
 
 // sourceBytes is what a node keeps for each pair of a reader and a writer, with the spare room of their list.
@@ -44,7 +46,7 @@ func (s *Shelf) payForLinks(tenant string, room int64) {
 		}
 		f := s.Files[i]
 		f.unread = f.ages()
-		s.Files[i] = f.failing(tenant, errNoRoom)
+		s.Files[i] = f.failing(tenant, rulefile.ErrNoRoom)
 		total -= counts[name]
 	}
 	s.linkBytes = bytesOfLinks(total)
@@ -69,7 +71,7 @@ func countSources(groups []*Group) map[string]int {
 	for _, g := range groups {
 		for _, r := range g.rulesSince(0) {
 			count := len(l.sourcesOf(r))
-			if l.exhausted() && len(r.reads) > 0 {
+			if l.exhausted() && len(r.Reads) > 0 {
 				count = maxSources
 			}
 			if count > 0 {

@@ -15,6 +15,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/metrics/query"
 	"pail/internal/metrics/series"
+	"pail/internal/rules/expression"
 	"pail/internal/rules/memory"
 )
 
@@ -118,18 +119,18 @@ func (p *plan) visit(g *Group, key string, since int64, lead time.Duration) *tra
 }
 
 func (p *plan) visitSources(t *track, text *Group, r *Rule, since int64) {
-	p.reads = max(p.reads, t.lead+min(r.reach, maxReach)+lookback)
-	if !r.repeatable && r.broken == nil {
+	p.reads = max(p.reads, t.lead+min(r.Reach, maxReach)+lookback)
+	if !r.Repeatable && r.broken == nil {
 		p.obstacle = "it depends on a negative offset, or on @ with a fixed time"
 	}
 	for _, s := range t.group.sources[r] {
-		if !slices.ContainsFunc(r.reads, func(read selector) bool { return read.mayRead(s.rule) }) {
+		if !slices.ContainsFunc(r.Reads, func(read expression.Selector) bool { return mayReadRule(read, s.rule) }) {
 			continue // only its labels query that
 		}
 		var reach time.Duration
-		for _, read := range r.reads {
-			if read.mayRead(s.rule) {
-				reach = max(reach, min(read.reach, maxBehind))
+		for _, read := range r.Reads {
+			if mayReadRule(read, s.rule) {
+				reach = max(reach, min(read.Reach, maxBehind))
 			}
 		}
 		lead := min(t.lead+reach+s.settles(since-(t.lead+reach).Milliseconds()), maxBehind)

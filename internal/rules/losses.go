@@ -60,7 +60,7 @@ func (e edition) lostSince(old edition) bool {
 
 // growsWithRows reports whether a rule is known to give no more alerts for having fewer rows.
 func (g *Group) growsWithRows(r *Rule) bool {
-	return (r.logs != nil || len(g.sources[r]) > 0) && g.firesOnlyForRows(r)
+	return (r.Logs != nil || len(g.sources[r]) > 0) && g.firesOnlyForRows(r)
 }
 
 // firesOnlyForRows reports whether each alert of a rule is known to have stored rows for its cause.
@@ -68,8 +68,8 @@ func (g *Group) firesOnlyForRows(r *Rule) bool {
 	if !r.hasFixedLabels() {
 		return false
 	}
-	if r.logs != nil {
-		return growsWithLines(r.logs)
+	if r.Logs != nil {
+		return growsWithLines(r.Logs)
 	}
 	expr, err := query.Parser.ParseExpr(r.Expr)
 	if err != nil {
@@ -90,7 +90,7 @@ func (g *Group) firesOnlyForRows(r *Rule) bool {
 		return r.For == 0 // a sample stands for longer once the next is lost
 	}
 	above := compared.Op == parser.GTR || compared.Op == parser.GTE
-	return above && !slices.ContainsFunc(sources, func(s source) bool { return s.rule.Alerting || !growsWithLines(s.rule.logs) })
+	return above && !slices.ContainsFunc(sources, func(s source) bool { return s.rule.Alerting || !growsWithLines(s.rule.Logs) })
 }
 
 // growsWithLines reports whether more lines never take a series from an answer, or lower its value.

@@ -1,15 +1,11 @@
 package rules
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"slices"
 	"strings"
 
-	"go.yaml.in/yaml/v3"
-
-	"pail/internal/base/refusal"
+	"pail/internal/rules/rulefile"
 )
 
 // API is another system's ruler API. Each of its namespaces is a file, whose name begins with the API's.
@@ -38,38 +34,22 @@ func Namespace(file string) string {
 	return file
 }
 
-// GroupText is a group as it was written.
-type GroupText struct{ node *yaml.Node }
-
-// Name returns the group's name.
-func (g GroupText) Name() string { return field(g.node, "name").Value }
-
-// MarshalYAML implements yaml.Marshaler.
-func (g GroupText) MarshalYAML() (any, error) { return g.node, nil }
-
 // GroupTexts returns the file's groups as they were written.
-func (f File) GroupTexts() ([]GroupText, error) {
-	grown := growth{room: math.MaxInt64}
-	roots, err := documents(f.Text, &grown)
-	if err != nil || grown.bytes > maxInlined {
-		return nil, refusal.Invalid.Errorf("rule file %s: %w", f.Name, cmp.Or(err, errInlined))
-	}
-	return groupTextsIn(roots)
+func (f File) GroupTexts() ([]rulefile.GroupText, error) {
+	return rulefile.Groups(f.Name, f.Text)
 }
 
 // TextsBytes is about the most memory that GroupTexts takes.
-func (f File) TextsBytes() int64 { return ParseBytes(f.Text) + 2*(int64(len(f.Text))+f.growth) }
+func (f File) TextsBytes() int64 {
+	return rulefile.ParseBytes(f.Text) + 2*(int64(len(f.Text))+f.growth)
+}
 
 // SetGroup stores a group in a file, in place of any with its name.
 func (l *Library) SetGroup(ctx context.Context, tenant, file string, text []byte) (Loaded, error) {
-	grown := growth{room: math.MaxInt64}
-	roots, err := documents(text, &grown)
-	if roots = slices.DeleteFunc(roots, isNull); err != nil || grown.bytes > maxInlined {
-		return Loaded{}, refusal.Invalid.Errorf("rule group: %w", cmp.Or(err, errInlined))
-	} else if len(roots) != 1 || field(roots[0], "name").Value == "" {
-		return Loaded{}, refusal.Invalid.Errorf("the request's body must be one rule group, with its name")
+	g, err := rulefile.SoleGroup(text)
+	if err != nil {
+		return Loaded{}, err
 	}
-	g := GroupText{inlined(roots[0])}
 	name := g.Name()
 	shelf, err := l.editGroups(ctx, tenant, file, name, g)
 	if err != nil {
@@ -84,18 +64,18 @@ func (l *Library) DeleteGroup(ctx context.Context, tenant, file, name string) er
 	return err
 }
 
-func (l *Library) editGroups(ctx context.Context, tenant, file, name string, instead ...GroupText) (*Shelf, error) {
+func (l *Library) editGroups(ctx context.Context, tenant, file, name string, instead ...rulefile.GroupText) (*Shelf, error) {
 	return l.change(ctx, tenant, func(s *Shelf) ([]File, error) {
 		old, _ := s.File(file)
 		groups, err := old.GroupTexts()
-		if i := slices.IndexFunc(groups, func(g GroupText) bool { return g.Name() == name }); i >= 0 {
+		if i := slices.IndexFunc(groups, func(g rulefile.GroupText) bool { return g.Name() == name }); i >= 0 {
 			groups = slices.Replace(groups, i, i+1, instead...)
 		} else {
 			groups = append(groups, instead...)
 		}
 		var text []byte
 		if err == nil && len(groups) > 0 {
-			text, err = fileOf(groups)
+			text, err = rulefile.FileOf(groups)
 		}
 		if err != nil {
 			return nil, err

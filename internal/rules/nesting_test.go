@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"pail/internal/rules/rulefile"
 )
 
 func TestDeepYAMLIsRefusedBeforeItIsWrittenOut(t *testing.T) {
-	nested := strings.Repeat("- ", maxLevels/2)
+	nested := strings.Repeat("- ", rulefile.MaxLevels/2)
 	for _, deep := range []string{
 		"a:\n" + nested + nested + "x\n",
 		"a: &a\n" + nested + "x\nb:\n" + nested + "*a\n",
@@ -24,7 +26,7 @@ func TestDeepYAMLIsRefusedBeforeItIsWrittenOut(t *testing.T) {
 func TestAChainOfMergesIsNotDeep(t *testing.T) {
 	for _, merge := range []string{"*g%d", "[*g%d]"} {
 		text := []byte("groups:\n- &g0 {name: g0, rules: [{alert: A, expr: up, labels: {a: b}}]}\n")
-		for i := range 2 * maxLevels {
+		for i := range 2 * rulefile.MaxLevels {
 			text = fmt.Appendf(text, "- &g%d {name: g%d, <<: "+merge+"}\n", i+1, i+1, i)
 		}
 		_, err := Parse("t", "f", text)

@@ -326,7 +326,7 @@ func (g *Group) isProvedByRows(r *Rule) bool {
 
 func (r *Rule) risesWithSamples(once bool) bool {
 	expr, err := query.Parser.ParseExpr(r.Expr)
-	return err == nil && !r.readsEvents() && r.hasFixedLabels() && risesWithSamples(expr, once)
+	return err == nil && !r.ReadsEvents() && r.hasFixedLabels() && risesWithSamples(expr, once)
 }
 
 // risesWithSamples reports whether later samples do not lower an answer by much. A lone selector counts only if

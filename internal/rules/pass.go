@@ -288,7 +288,7 @@ func (p *pass) evaluateRule(ctx context.Context, r *Rule, result *Result, at int
 		return r.broken
 	case r.Alerting:
 		return p.alert(ctx, r, result, at)
-	case p.isUnsure(at) && (r.readsEvents() || len(r.reads) > 0):
+	case p.isUnsure(at) && (r.ReadsEvents() || len(r.Reads) > 0):
 		return errOutage
 	}
 	if p.throttle != nil {

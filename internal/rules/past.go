@@ -13,6 +13,7 @@ import (
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
+	"pail/internal/rules/rulefile"
 )
 
 // Each evaluation is made with the text that was in force at its time, however late. So a shelf
@@ -34,7 +35,9 @@ type pastText struct {
 
 func (t pastText) key() [2]string { return [2]string{t.file, t.name} }
 
-func (t pastText) bytes() int64 { return int64(len(t.file)+len(t.name)+len(t.data)) + entryBytes }
+func (t pastText) bytes() int64 {
+	return int64(len(t.file)+len(t.name)+len(t.data)) + rulefile.EntryBytes
+}
 
 func (t pastText) write(w *wire.Writer) {
 	w.Text(t.file)
@@ -111,8 +114,8 @@ func readMap(r *wire.Reader) map[string]string {
 
 // parsed returns t with its group, unless that would take more than some room.
 func (t pastText) parsed(tenant string, room int64) pastText {
-	grown := growth{room: room}
-	if grown.keep(2*t.bytes()) != nil {
+	grown := rulefile.Growth{Room: room}
+	if grown.Keep(2*t.bytes()) != nil {
 		return t
 	}
 	r := wire.NewReader(t.data)
@@ -129,7 +132,7 @@ func (t pastText) parsed(tenant string, room int64) pastText {
 	g.deleted, g.aligned = deleted, aligned
 	g.until = t.until
 	t.group = g
-	t.kept = grown.kept
+	t.kept = grown.Kept
 	return t
 }
 

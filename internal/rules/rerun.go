@@ -16,6 +16,7 @@ import (
 
 	"pail/internal/metrics/query"
 	"pail/internal/rules/memory"
+	"pail/internal/rules/rulefile"
 	"pail/internal/rules/template"
 )
 
@@ -372,10 +373,10 @@ func (t *track) show(active []Alert, at int64) error {
 // isRepeatableIn allows the queries of a rule's labels that read what clients write, no further back than the rule does.
 func (g *Group) isRepeatableIn(r *Rule, text string) bool {
 	asked := &Rule{Expr: text}
-	if asked.compile(&growth{room: stretchBytes}, "") != nil || asked.readsEvents() {
+	if asked.Compile(text, &rulefile.Growth{Room: stretchBytes}, "") != nil || asked.ReadsEvents() {
 		return false
 	}
-	return asked.repeatable && asked.reach <= r.reach && !asked.mayRead(g.written)
+	return asked.Repeatable && asked.Reach <= r.Reach && !asked.mayRead(g.written)
 }
 
 // observe extends or begins an episode for each alert that fires after an evaluation.

@@ -31,6 +31,9 @@
 // node reads the record before it sends (confirm.go), ends again what it may have revived (retract.go), announces again what may
 // have been forgotten (restart.go), and holds a late alert for as long as it would have fired (hold.go).
 //
+// What needs no group is in packages below: rulefile reads files, expression and template compile their parts, storable
+// fits labels to the limits, bundle stores records, and memory pays for it all.
+//
 // The invariants are:
 //
 //  1. An evaluation takes effect once or not at all.
@@ -44,7 +47,6 @@
 package rules
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
@@ -57,29 +59,22 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/zeebo/xxh3"
-	"go.yaml.in/yaml/v3"
-	"golang.org/x/text/encoding/unicode"
 
 	"pail/internal/base/refusal"
-	"pail/internal/logs/logql"
-	"pail/internal/logs/logql/syntax"
 	"pail/internal/metrics/query"
+	"pail/internal/rules/expression"
+	"pail/internal/rules/rulefile"
 	"pail/internal/rules/template"
-	"pail/internal/sched/regex"
 )
 
 const (
 	defaultInterval = time.Minute
-	maxInterval     = 7 * 24 * time.Hour
 	maxTenantRules  = 100_000
 	maxTenantBytes  = 64 << 20
 	maxComplaints   = 20
-	// maxTriedNames bounds the metrics that are tried, one by one, against a selector that does not spell out a name.
-	maxTriedNames = 256
 )
 
 // Group is rules that are evaluated in order, at the same times. It never changes.
@@ -157,94 +152,18 @@ type Rule struct {
 	number int64 // among those with its identity
 	// since is when a rule with this name was first loaded, in Unix milliseconds. It is evaluated for no earlier time.
 	since int64
-	logs  syntax.Expr // nil but for LogQL
-	spans *spanMetric // nil but for TraceQL
-	reads []selector
+	expression.Compiled
 	// queries says that its templates may make queries of their own.
 	queries bool
 	// broken says why a rule that is stored cannot be evaluated.
 	broken error
-	// ambiguous says that its author may have meant either language. It is loaded only as LogQL, by name, and if it is stored it is LogQL.
-	ambiguous bool
-	// repeatable is as isRepeatable gives it, and reach is how far back the rule reads.
-	repeatable bool
-	reach      time.Duration
-	// stepwise says that a follower needs a query for each of its evaluations.
-	stepwise bool
 	// removed marks what stands for a rule in a text that no longer has it.
 	removed bool
 }
 
-// selector is what is kept of one in PromQL: its matchers of the metric's name, and those of the others that are cheap to try.
-type selector struct {
-	names, others []*regex.Matcher
-	reach         time.Duration // how far back it reads
-}
-
-func newSelector(matchers []*labels.Matcher) (s selector, err error) {
-	for _, given := range matchers {
-		ofName := given.Name == model.MetricNameLabel || given.Name == model.AlertNameLabel
-		if !ofName && given.Type != labels.MatchEqual && given.Type != labels.MatchNotEqual {
-			continue
-		}
-		m, err := regex.From(given)
-		if err != nil {
-			return s, err
-		}
-		if m.Name == model.MetricNameLabel {
-			s.names = append(s.names, m)
-		} else {
-			s.others = append(s.others, m)
-		}
-	}
-	return s, nil
-}
-
-func (s selector) spelledName() (name string, ok bool) {
-	for _, m := range s.names {
-		if m.Type == labels.MatchEqual {
-			return m.Value, true
-		}
-	}
-	return "", false
-}
-
-func (s selector) selects(name string) bool {
-	return !slices.ContainsFunc(s.names, func(m *regex.Matcher) bool { return !m.MayMatch(name) })
-}
-
-// Language returns "promql", "logql" or "traceql".
-func (r *Rule) Language() string {
-	switch {
-	case r.logs != nil:
-		return "logql"
-	case r.spans != nil:
-		return "traceql"
-	}
-	return "promql"
-}
-
-// readsEvents reports whether the rule reads lines or spans, which count only in the windows that hold them.
-func (r *Rule) readsEvents() bool { return r.logs != nil || r.spans != nil }
-
 // mayRead reports whether the rule's expression may read one of some metrics.
 func (r *Rule) mayRead(names map[string]bool) bool {
-	return slices.ContainsFunc(r.reads, func(s selector) bool { return s.maySelect(names) })
-}
-
-func (s selector) maySelect(names map[string]bool) bool {
-	if name, ok := s.spelledName(); ok {
-		return names[name] && s.selects(name)
-	}
-	if len(names) > maxTriedNames {
-		return true
-	}
-	for name := range names {
-		if s.selects(name) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(r.Reads, func(s expression.Selector) bool { return s.MaySelect(names) })
 }
 
 // Parse checks a file in Prometheus's format, and returns its groups.
@@ -254,22 +173,22 @@ func Parse(tenant, file string, text []byte) ([]*Group, error) {
 
 // Parse is the function Parse, for a file that is read in this way.
 func (how Reading) Parse(tenant, file string, text []byte) ([]*Group, error) {
-	f, err := parseNewFile(tenant, file, text, &growth{room: math.MaxInt64}, how)
+	f, err := parseNewFile(tenant, file, text, &rulefile.Growth{Room: math.MaxInt64}, how)
 	return f.Groups, err
 }
 
 // parseNewFile refuses a file with any fault.
-func parseNewFile(tenant, file string, text []byte, grown *growth, how Reading) (File, error) {
+func parseNewFile(tenant, file string, text []byte, grown *rulefile.Growth, how Reading) (File, error) {
 	f, err := parseGroups(tenant, file, text, grown)
 	if err != nil {
 		return File{}, err
 	}
 	var errs []error
-	if err := checkWhole(text); err != nil {
+	if err := rulefile.CheckWhole(text); err != nil {
 		errs = append(errs, err)
 	}
 	for _, g := range f.Groups {
-		if i := slices.IndexFunc(g.Rules, func(r *Rule) bool { return r.broken != nil || r.ambiguous && !how.LogQL }); i >= 0 && len(errs) < maxComplaints {
+		if i := slices.IndexFunc(g.Rules, func(r *Rule) bool { return r.broken != nil || r.Ambiguous && !how.LogQL }); i >= 0 && len(errs) < maxComplaints {
 			errs = append(errs, fmt.Errorf("group %q: rule %q: %w", g.Name, g.Rules[i].Name, cmp.Or(g.Rules[i].broken, errAmbiguous)))
 		}
 	}
@@ -282,12 +201,12 @@ func parseNewFile(tenant, file string, text []byte, grown *growth, how Reading) 
 // parseRules takes a file even if some of its expressions are refused. Those rules are broken.
 // It refuses one that would take more than some room.
 func parseRules(tenant, file string, text []byte, room int64) (File, error) {
-	return parseGroups(tenant, file, text, &growth{room: room})
+	return parseGroups(tenant, file, text, &rulefile.Growth{Room: room})
 }
 
-func parseGroups(tenant, file string, text []byte, grown *growth) (File, error) {
-	grown.kept = 2 * int64(len(text))
-	document, aligned, err := plainFile(text, grown)
+func parseGroups(tenant, file string, text []byte, grown *rulefile.Growth) (File, error) {
+	grown.Kept = 2 * int64(len(text))
+	document, aligned, err := rulefile.Plain(text, grown)
 	if err != nil {
 		return File{}, refusal.Invalid.Errorf("rule file %s: %w", file, err)
 	}
@@ -303,52 +222,23 @@ func parseGroups(tenant, file string, text []byte, grown *growth) (File, error) 
 	if len(errs) > 0 {
 		return File{}, refusal.Invalid.Errorf("rule file %s: %w", file, errors.Join(errs[:min(len(errs), maxComplaints)]...))
 	}
-	return File{Name: file, Text: text, Groups: groups, growth: grown.bytes, kept: grown.kept}, nil
+	return File{Name: file, Text: text, Groups: groups, growth: grown.Bytes, kept: grown.Kept}, nil
 }
 
-// ParseBytes is about the most memory that Parse takes for the YAML nodes of a file. A node can be two bytes of it.
-func ParseBytes(text []byte) (total int64) {
-	const nodeBytes = 500
-	if bytes.HasPrefix(text, []byte("\xff\xfe")) || bytes.HasPrefix(text, []byte("\xfe\xff")) {
-		text, _ = unicode.UTF16(unicode.BigEndian, unicode.UseBOM).NewDecoder().Bytes(text) // it replaces what is invalid
-	}
-	for _, opener := range []string{"\n", "\r", "\u0085", "\u2028", "\u2029", ",", "[", "{", "- ", "? ", "-\t", "?\t"} {
-		total += nodeBytes * int64(bytes.Count(text, []byte(opener)))
-	}
-	return total - nodeBytes*int64(bytes.Count(text, []byte("\r\n")))
-}
-
-// checkNodes refuses bad keys, and a template with more actions than one of the greatest size can have.
-// Parsing it recurses as deep as they nest, on every node that loads the file.
-func checkNodes(n *yaml.Node) error {
-	if err := checkKeys(n); err != nil {
-		return err
-	}
-	if strings.Count(n.Value, "{{") > template.MaxBytes/len("{{.}}") {
-		return fmt.Errorf("line %d passes the limit of %d KiB for a template", n.Line, template.MaxBytes>>10)
-	}
-	for _, child := range n.Content {
-		if err := checkNodes(child); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Group, error) {
+func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *rulefile.Growth) (*Group, error) {
 	g := namedGroup(tenant, file, from.Name)
 	g.Interval = cmp.Or(time.Duration(from.Interval), defaultInterval)
 	g.Limit = from.Limit
 	if from.QueryOffset != nil {
 		g.QueryOffset = time.Duration(*from.QueryOffset)
 	}
-	if g.Interval < time.Second || g.Interval > maxInterval || g.QueryOffset > maxInterval {
-		return g, fmt.Errorf("its interval must be at least 1s, and neither that nor query_offset over %s", model.Duration(maxInterval))
+	if g.Interval < time.Second || g.Interval > expression.MaxInterval || g.QueryOffset > expression.MaxInterval {
+		return g, fmt.Errorf("its interval must be at least 1s, and neither that nor query_offset over %s", model.Duration(expression.MaxInterval))
 	}
-	if err := grown.add(labelBytes(from.Labels) * int64(len(from.Rules))); err != nil {
+	if err := grown.Add(rulefile.LabelBytes(from.Labels) * int64(len(from.Rules))); err != nil {
 		return g, err
 	}
-	if err := grown.keep(groupBytes + ruleBytes*int64(len(from.Rules))); err != nil {
+	if err := grown.Keep(rulefile.GroupBytes + rulefile.RuleBytes*int64(len(from.Rules))); err != nil {
 		return g, err
 	}
 	for _, f := range from.Rules {
@@ -360,19 +250,19 @@ func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Grou
 		maps.Copy(r.Labels, f.Labels)
 		r.place = len(g.Rules)
 		r.queries = r.Alerting && (template.MayQuery(r.Labels) || template.MayQuery(r.Annotations))
-		if err := r.compile(grown, languageOf(file)); err != nil {
+		if err := r.Compile(r.Expr, grown, languageOf(file)); err != nil {
 			r.broken = refusal.Invalid.Errorf("%.*s", maxErrorBytes/2, err)
-			r.reads = nil
+			r.Reads = nil
 		}
-		if err := grown.errRoom(); err != nil {
+		if err := grown.ErrRoom(); err != nil {
 			return g, err
 		}
-		if r.spans != nil {
-			r.spans.window = g.Interval
-			r.reach = r.spans.window + r.spans.offset
+		if r.Spans != nil {
+			r.Spans.Window = g.Interval
+			r.Reach = r.Spans.Window + r.Spans.Offset
 			g.readsSpans = true
 		}
-		g.readsEvents = g.readsEvents || r.readsEvents()
+		g.readsEvents = g.readsEvents || r.ReadsEvents()
 		g.Rules = append(g.Rules, r)
 	}
 	g.setNumbers(g.numbersInOrder())
@@ -384,89 +274,6 @@ func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Grou
 func (r *Rule) identity() string { return fmt.Sprintf("%t%q%q", r.Alerting, r.Name, r.Labels) }
 
 var errAmbiguous = errors.New(`it is valid as PromQL and as LogQL: for metrics, add __name__=~".+" to each selector that names no metric, and for logs, put |= "" after a selector, or load the file with --logql or ?language=logql`)
-
-// compile finds the expression's language. The few expressions that are valid in both, such as
-// count_over_time({job="a"}[5m]), are PromQL if every selector says something of the metric's
-// name, and otherwise ambiguous. A file may also settle that, by its language.
-func (r *Rule) compile(grown *growth, language string) error {
-	if err := query.CheckText(grown.regexps(), r.Expr); err != nil {
-		return err
-	}
-	expr, err := query.Parser.ParseExpr(r.Expr)
-	var selectors [][]*labels.Matcher
-	if err == nil {
-		selectors = selectorsOf(expr)
-	}
-	nameless := false
-	for _, matchers := range selectors {
-		s, err := newSelector(matchers)
-		if err != nil {
-			return err
-		}
-		r.reads = append(r.reads, s)
-		nameless = nameless || len(s.names) == 0
-	}
-	if err != nil || nameless && language != "promql" {
-		if err := grown.keep(logQLBytes * int64(len(r.Expr))); err != nil {
-			return err
-		}
-		logs, logsErr := logql.ParseWithin(r.Expr, grown.regexps())
-		if err := grown.err(); err != nil {
-			return err
-		}
-		if _, lines := logs.(*syntax.LogQuery); logsErr == nil && !lines {
-			r.logs, r.reads = logs, nil
-			r.ambiguous = language == "" && err == nil
-			r.repeatable, r.reach = isRepeatableInLogs(logs)
-			return nil
-		} else if err != nil && logsErr == nil {
-			return errors.New("it gives log lines, and a rule needs numbers: put it in count_over_time or rate")
-		} else if err != nil {
-			return r.compileTraceQL(grown, fmt.Errorf("it is neither PromQL (%w) nor LogQL (%w)", err, logsErr))
-		}
-	}
-	if t := expr.Type(); t != parser.ValueTypeVector && t != parser.ValueTypeScalar {
-		return fmt.Errorf("it gives a %s, and a rule needs an instant vector or a scalar", parser.DocumentedType(t))
-	}
-	repeatable, reaches := isRepeatable(expr)
-	r.repeatable = repeatable
-	for i, reach := range reaches {
-		r.reads[i].reach = reach
-		r.reach = max(r.reach, reach)
-	}
-	for i := len(reaches); i < len(r.reads); i++ {
-		r.reads[i].reach = r.reach
-	}
-	r.stepwise = isStepwise(r.Expr, expr)
-	return nil
-}
-
-// selectorsOf returns an expression's selectors, and after them one for each call of info, which reads series as far back as its argument does.
-func selectorsOf(expr parser.Expr) [][]*labels.Matcher {
-	selectors := parser.ExtractSelectors(expr)
-	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
-		if call, ok := node.(*parser.Call); ok && call.Func.Name == "info" {
-			selectors = append(selectors, infoNames(call))
-		}
-		return nil
-	})
-	return selectors
-}
-
-// infoNames returns the matchers of the metrics from which a call of info takes labels.
-func infoNames(call *parser.Call) (names []*labels.Matcher) {
-	for _, arg := range call.Args[1:] {
-		for _, m := range slices.Concat(parser.ExtractSelectors(arg)...) {
-			if m.Name == model.MetricNameLabel {
-				names = append(names, m)
-			}
-		}
-	}
-	if len(names) == 0 {
-		names = append(names, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "target_info"))
-	}
-	return names
-}
 
 // eitherLanguage leaves the checking of expressions to Rule.compile.
 type eitherLanguage struct{ parser.Parser }

@@ -13,6 +13,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/metrics/query"
 	"pail/internal/rules/bundle"
+	"pail/internal/rules/expression"
 	"pail/internal/rules/memory"
 	"pail/internal/sched"
 	"pail/internal/store/bucket"
@@ -334,7 +335,7 @@ func (r *runner) tolerated(g *Group) time.Duration {
 }
 
 // alwaysRestore is a tolerance that no runner is within.
-const alwaysRestore = -2 * maxInterval
+const alwaysRestore = -2 * expression.MaxInterval
 
 // trustedUntil returns until when the state, which was the latest at some time, can be taken to stay so. Another node may make any evaluation that is due.
 func (r *runner) trustedUntil(g *Group, known time.Time) time.Time {

@@ -99,8 +99,8 @@ func (g *Group) replacing(removed []*Rule, earlier *Group) (rules []*Rule) {
 		old := earlier.rule(r.key)
 		if (old == nil || old.Expr != r.Expr) && (names[r.Name] || exprs[r.Expr]) || read[""] || slices.ContainsFunc(r.writes(), func(name string) bool { return read[name] }) {
 			rules = append(rules, r)
-			for _, s := range r.reads {
-				name, _ := s.spelledName() // with none, it may read any
+			for _, s := range r.Reads {
+				name, _ := s.SpelledName() // with none, it may read any
 				read[name] = true
 			}
 		}

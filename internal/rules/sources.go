@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"pail/internal/rules/expression"
 	"pail/internal/rules/template"
 	"pail/internal/sched/regex"
 )
@@ -151,14 +152,14 @@ func (l *linker) exhausted() bool { return l.work > maxSourceWork || l.found > m
 
 func (l *linker) sourcesOf(reader *Rule) (found []source) {
 	seen := map[*Rule]bool{reader: true}
-	for _, s := range slices.Concat(reader.reads, reader.queriedByLabels()) {
+	for _, s := range slices.Concat(reader.Reads, reader.queriedByLabels()) {
 		for _, name := range l.metricsOf(s) {
 			for _, w := range l.writers[name] {
-				l.work += 1 + len(s.others)
+				l.work += 1 + len(s.Others)
 				if l.exhausted() {
 					return found
 				}
-				if w.rule.mayMatch(s.others) && !seen[w.rule] {
+				if w.rule.mayMatch(s.Others) && !seen[w.rule] {
 					seen[w.rule] = true
 					found = append(found, w)
 					l.found++
@@ -172,29 +173,29 @@ func (l *linker) sourcesOf(reader *Rule) (found []source) {
 var metricName = regexp.MustCompile(`[a-zA-Z_:][\w:]*`)
 
 // queriedByLabels returns a selector for each word that may name a metric in a query of the rule's labels. No page waits for the sources of an annotation.
-func (r *Rule) queriedByLabels() (reads []selector) {
+func (r *Rule) queriedByLabels() (reads []expression.Selector) {
 	if !r.queries || !template.MayQuery(r.Labels) {
 		return nil
 	}
 	for _, text := range slices.Sorted(maps.Values(r.Labels)) {
-		for _, word := range metricName.FindAllString(text, maxTriedNames) {
-			reads = append(reads, selector{names: []*regex.Matcher{{Type: labels.MatchEqual, Name: model.MetricNameLabel, Value: word}}})
+		for _, word := range metricName.FindAllString(text, expression.MaxTriedNames) {
+			reads = append(reads, expression.Selector{Names: []*regex.Matcher{{Type: labels.MatchEqual, Name: model.MetricNameLabel, Value: word}}})
 		}
 	}
 	return reads
 }
 
 // metricsOf returns the metrics that rules write and a selector may read.
-func (l *linker) metricsOf(s selector) (names []string) {
-	if name, ok := s.spelledName(); ok {
+func (l *linker) metricsOf(s expression.Selector) (names []string) {
+	if name, ok := s.SpelledName(); ok {
 		return []string{name}
 	}
 	for name := range l.writers {
-		l.work += (1 + len(s.names)) * len(name)
+		l.work += (1 + len(s.Names)) * len(name)
 		if l.exhausted() {
 			break
 		}
-		if s.selects(name) {
+		if s.Selects(name) {
 			names = append(names, name)
 		}
 	}

@@ -155,7 +155,7 @@ func TestARangeOfATraceQLRuleEqualsItsSingleEvaluations(t *testing.T) {
 			} {
 				rule, err := traceQLRule(r.t, "{} | "+function)
 				require.NoError(r.t, err)
-				matrix, err := store{r}.measure(r.t.Context(), tenant, rule.spans, now.UnixMilli(), plus(now, 90).UnixMilli(), 10_000)
+				matrix, err := store{r}.measure(r.t.Context(), tenant, rule.Spans, now.UnixMilli(), plus(now, 90).UnixMilli(), 10_000)
 				require.NoError(r.t, err)
 				steps := map[int64]promql.Vector{}
 				for _, series := range matrix {

@@ -12,6 +12,7 @@ import (
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
 	"pail/internal/metrics/query"
+	"pail/internal/rules/expression"
 	"pail/internal/sched"
 	"pail/internal/signal"
 )
@@ -92,14 +93,14 @@ func (s store) readLogs(ctx context.Context, tenant string, e syntax.Expr, run f
 
 // evaluate answers a rule's expression.
 func (s store) evaluate(ctx context.Context, tenant string, r *Rule, at time.Time, over *query.Overlay) (found promql.Vector, err error) {
-	if r.spans != nil {
-		return s.measureAt(ctx, tenant, r.spans, at)
+	if r.Spans != nil {
+		return s.measureAt(ctx, tenant, r.Spans, at)
 	}
-	if r.logs == nil {
+	if r.Logs == nil {
 		return s.promQL(ctx, tenant, r.Expr, at, over)
 	}
-	err = s.readLogs(ctx, tenant, r.logs, func(ctx context.Context, reader logql.Reader) (err error) {
-		found, err = reader.Instant(ctx, r.logs, at.UnixNano())
+	err = s.readLogs(ctx, tenant, r.Logs, func(ctx context.Context, reader logql.Reader) (err error) {
+		found, err = reader.Instant(ctx, r.Logs, at.UnixNano())
 		return err
 	})
 	return found, err
@@ -140,9 +141,23 @@ func (s store) promQL(ctx context.Context, tenant, text string, at time.Time, ov
 func (s store) logsRange(ctx context.Context, tenant string, r *Rule, asked query.Query) (matrix promql.Matrix, err error) {
 	const nanos = int64(time.Millisecond)
 	steps := logql.Steps{Start: asked.Start * nanos, End: asked.End * nanos, Step: asked.Step * nanos}
-	err = s.readLogs(ctx, tenant, r.logs, func(ctx context.Context, reader logql.Reader) (err error) {
-		matrix, err = reader.Range(ctx, r.logs, steps)
+	err = s.readLogs(ctx, tenant, r.Logs, func(ctx context.Context, reader logql.Reader) (err error) {
+		matrix, err = reader.Range(ctx, r.Logs, steps)
 		return err
 	})
 	return matrix, err
+}
+
+// measure answers a rule in TraceQL for some evaluations, in Unix milliseconds.
+func (s store) measure(ctx context.Context, tenant string, m *expression.SpanMetric, from, to, step int64) (promql.Matrix, error) {
+	return m.Measure(ctx, s.Read, tenant, from, to, step)
+}
+
+// measureAt answers a rule in TraceQL for one evaluation.
+func (s store) measureAt(ctx context.Context, tenant string, m *expression.SpanMetric, at time.Time) (found promql.Vector, err error) {
+	matrix, err := s.measure(ctx, tenant, m, at.UnixMilli(), at.UnixMilli(), 0)
+	for _, series := range matrix {
+		found = append(found, samplesOf(series)...)
+	}
+	return found, err
 }

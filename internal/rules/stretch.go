@@ -11,6 +11,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/metrics/query"
 	"pail/internal/metrics/series"
+	"pail/internal/rules/expression"
 	"pail/internal/rules/memory"
 )
 
@@ -56,7 +57,7 @@ func takesStretches(rules []*Rule) bool {
 
 // needsInstants reports whether a stretch of a rule needs a query for each evaluation. A follower takes none that does.
 func (p *pass) needsInstants(r *Rule) bool {
-	return p.rerun == nil && (r.readsEvents() || calls(r.Expr, unlikeInRanges))
+	return p.rerun == nil && (r.ReadsEvents() || expression.Calls(r.Expr, unlikeInRanges))
 }
 
 // answer answers a rule's expression for an evaluation, and if it can for those that are due after it.
@@ -64,7 +65,7 @@ func (p *pass) answer(ctx context.Context, r *Rule, at int64) (promql.Vector, er
 	s := p.ahead[r.key]
 	stretches := p.group.stretches
 	if p.rerun != nil {
-		stretches = !r.stepwise
+		stretches = !r.Stepwise
 	}
 	if stretches && at+p.group.offset() > p.group.changed && (s == nil || at > s.to) {
 		s = p.readStretch(ctx, r, at)
@@ -83,11 +84,11 @@ func (p *pass) readRange(ctx context.Context, r *Rule, s *stretch) (promql.Matri
 		return p.readSideBySide(ctx, r, s)
 	}
 	asked := query.Query{Text: r.Expr, Start: s.from, End: s.to, Step: s.step}
-	if r.logs != nil {
+	if r.Logs != nil {
 		return p.logsRange(ctx, p.group.Tenant, r, asked)
 	}
-	if r.spans != nil {
-		return p.measure(ctx, p.group.Tenant, r.spans, s.from, s.to, s.step)
+	if r.Spans != nil {
+		return p.measure(ctx, p.group.Tenant, r.Spans, s.from, s.to, s.step)
 	}
 	result, err := p.readOver(ctx, p.group.Tenant, asked, p.results)
 	matrix, _ := result.Value.(promql.Matrix)

@@ -175,7 +175,7 @@ func (s *state) adopt(o *state) {
 func (f follower) gapOfUpgrade(ctx context.Context, s stint, p *plan, since int64) ([]gap, error) {
 	since -= p.reads.Milliseconds()
 	for _, r := range p.rules() {
-		if r.readsEvents() || r.broken != nil || since >= s.upgradedAt {
+		if r.ReadsEvents() || r.broken != nil || since >= s.upgradedAt {
 			continue
 		}
 		expr, _ := query.Parser.ParseExpr(r.Expr) // it is not broken

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pail/internal/rules/rulefile"
 	"pail/internal/store/catalog"
 )
 
@@ -24,7 +25,7 @@ func Checked(groups []*Group) Loaded {
 }
 
 func (s *Shelf) loaded(ctx context.Context, isNew func(*Group) bool) Loaded {
-	pay, _ := ctx.Value(payerKey{}).(func(int64) error)
+	pay := rulefile.PayerIn(ctx)
 	return Loaded{s.Groups(), isNew, pay}
 }
 
@@ -41,7 +42,7 @@ func (l Loaded) Warnings(cp *catalog.Checkpoint, undelivered string) (warnings [
 		warnings = append(warnings, undelivered)
 	}
 	groups := (&Shelf{Files: []File{{Groups: l.all}}}).ownGroups()
-	if l.pay != nil && l.pay(groupBytes*int64(len(groups))+bytesOfLinks(sum(countSources(groups)))) != nil {
+	if l.pay != nil && l.pay(rulefile.GroupBytes*int64(len(groups))+bytesOfLinks(sum(countSources(groups)))) != nil {
 		return append(warnings, "this node has no room to check which rules are evaluated again for late rows: see ignoresLateRows in /api/v1/rules")
 	}
 	link(groups)

@@ -10,6 +10,7 @@ import (
 
 	"pail/internal/api"
 	"pail/internal/rules"
+	"pail/internal/rules/rulefile"
 )
 
 // Grafana tells by these words that a 404 comes from a ruler.
@@ -41,7 +42,7 @@ func (n namespaces) files(ctx context.Context) ([]rules.File, error) {
 }
 
 // groups returns those of the request's namespace, and pays for them.
-func (n namespaces) groups(ctx context.Context) ([]rules.GroupText, error) {
+func (n namespaces) groups(ctx context.Context) ([]rulefile.GroupText, error) {
 	files, err := n.files(ctx)
 	if err != nil || len(files) == 0 {
 		return nil, err
@@ -49,7 +50,7 @@ func (n namespaces) groups(ctx context.Context) ([]rules.GroupText, error) {
 	return groupsIn(files[0], api.Payer(n.r))
 }
 
-func groupsIn(f rules.File, pay func(bytes int64) error) ([]rules.GroupText, error) {
+func groupsIn(f rules.File, pay func(bytes int64) error) ([]rulefile.GroupText, error) {
 	if err := pay(f.TextsBytes()); err != nil {
 		return nil, err
 	}
@@ -76,7 +77,7 @@ func listOf(files []rules.File, pay func(bytes int64) error) (body text, err err
 		if err != nil {
 			return nil, err
 		}
-		entry, err := yaml.Marshal(map[string][]rules.GroupText{rules.Namespace(f.Name): groups})
+		entry, err := yaml.Marshal(map[string][]rulefile.GroupText{rules.Namespace(f.Name): groups})
 		if err := cmp.Or(err, pay(2*int64(len(entry))-f.TextsBytes())); err != nil {
 			return nil, err
 		}

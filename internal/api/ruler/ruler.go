@@ -14,6 +14,7 @@ import (
 	"pail/internal/api"
 	"pail/internal/base/refusal"
 	"pail/internal/rules"
+	"pail/internal/rules/rulefile"
 )
 
 const timeout = 20 * time.Second
@@ -54,7 +55,7 @@ func Register(s *api.Server, ruler *rules.Ruler) {
 			var data any
 			tenant, err := s.Tenant(r.Header)
 			if err == nil {
-				data, err = serve(call{ruler, s, r, tenant}, rules.PaidBy(ctx, api.Payer(r)))
+				data, err = serve(call{ruler, s, r, tenant}, rulefile.PaidBy(ctx, api.Payer(r)))
 			}
 			reply(w, data, err)
 		})
@@ -153,7 +154,7 @@ func (c call) body() ([]byte, error) {
 	} else if len(body) == 0 {
 		return nil, refusal.Invalid.Errorf("the request's body must be a rule file")
 	}
-	return body, api.Payer(c.r)(rules.ParseBytes(body))
+	return body, api.Payer(c.r)(rulefile.ParseBytes(body))
 }
 
 func (c call) putFile(ctx context.Context) (any, error) {

@@ -1,9 +1,9 @@
-package rules
+package rulefile
 
 import "go.yaml.in/yaml/v3"
 
-// maxLevels bounds a text that is written out again, since each of its lines is indented by its depth.
-const maxLevels = 32
+// MaxLevels bounds a text that is written out again, since each of its lines is indented by its depth.
+const MaxLevels = 32
 
 // depths has how deep each anchor's node is, once its aliases are expanded.
 type depths map[*yaml.Node]int

@@ -1,4 +1,14 @@
-package rules
+// Package rulefile turns the text of a rule file, in any dialect, into one that Prometheus's parser can safely be given.
+//
+// Plain takes these steps:
+//
+//  1. It decodes the YAML, and refuses what would cost far more than its size: large aliases, deep nesting and wide mappings.
+//  2. It takes the groups out of the wrappers of the Prometheus Operator, Mimir and Loki.
+//  3. It drops or renames the fields that Prometheus does not have, and refuses those that Pail cannot honour.
+//
+// A Growth counts what the file stands for, before each part is made. A file that is already plain is left as it is,
+// so that errors name its own lines. CheckWhole is only for a file that is being loaded, so a stored one stays readable.
+package rulefile
 
 import (
 	"bytes"
@@ -16,6 +26,9 @@ import (
 
 	"github.com/prometheus/common/model"
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/encoding/unicode"
+
+	"pail/internal/rules/template"
 )
 
 // maxInlined bounds what aliases may add to a text that is written out again, which takes many times that in memory.
@@ -26,8 +39,8 @@ var errInlined = fmt.Errorf("its aliases pass the limit of %d MiB once expanded:
 // foreignFields are those of a group that Prometheus does not have.
 var foreignFields = []string{"evaluation_delay", "align_evaluation_time_on_interval", "source_tenants", "remote_write", "partial_response_strategy"}
 
-// plainFile turns a file for Mimir, Loki, Thanos or the Prometheus Operator into one for Prometheus. It also returns the groups that are aligned.
-func plainFile(text []byte, grown *growth) (plain []byte, aligned map[string]bool, err error) {
+// Plain turns a file for Mimir, Loki, Thanos or the Prometheus Operator into one for Prometheus. It also returns the groups that are aligned.
+func Plain(text []byte, grown *Growth) (plain []byte, aligned map[string]bool, err error) {
 	text = asYAML(text)
 	roots, err := documents(text, grown)
 	switch sole := slices.IndexFunc(roots, func(n *yaml.Node) bool { return !isNull(n) }); {
@@ -36,7 +49,7 @@ func plainFile(text []byte, grown *growth) (plain []byte, aligned map[string]boo
 	case sole == len(roots)-1 && isPlain(roots[sole]):
 		plain, err = yaml.Marshal(roots[sole])
 		return plain, nil, err
-	case grown.bytes > maxInlined:
+	case grown.Bytes > maxInlined:
 		return nil, nil, errInlined
 	}
 	groups, err := groupTextsIn(roots)
@@ -49,7 +62,7 @@ func plainFile(text []byte, grown *growth) (plain []byte, aligned map[string]boo
 			return nil, nil, fmt.Errorf("group %q: %w", g.Name(), err)
 		}
 	}
-	plain, err = fileOf(groups)
+	plain, err = FileOf(groups)
 	return plain, aligned, err
 }
 
@@ -73,7 +86,7 @@ func asYAML(text []byte) []byte {
 }
 
 // documents returns the roots of a text's YAML documents, up to the last that is not empty. It refuses what a decoder must not be given.
-func documents(text []byte, grown *growth) (roots []*yaml.Node, err error) {
+func documents(text []byte, grown *Growth) (roots []*yaml.Node, err error) {
 	for d, filled := yaml.NewDecoder(bytes.NewReader(asYAML(text))), 0; ; {
 		var document yaml.Node
 		if err := d.Decode(&document); errors.Is(err, io.EOF) {
@@ -84,8 +97,8 @@ func documents(text []byte, grown *growth) (roots []*yaml.Node, err error) {
 		if _, err := grown.addAliases(&document, map[*yaml.Node]int64{}); err != nil {
 			return nil, err
 		}
-		if make(depths).of(&document) > maxLevels {
-			return nil, fmt.Errorf("it passes the limit of %d levels of nesting", maxLevels)
+		if make(depths).of(&document) > MaxLevels {
+			return nil, fmt.Errorf("it passes the limit of %d levels of nesting", MaxLevels)
 		}
 		if err := checkNodes(&document); err != nil {
 			return nil, err
@@ -119,38 +132,6 @@ func isPlain(root *yaml.Node) bool {
 	})
 }
 
-// groupTextsIn returns copies of the groups in some documents.
-func groupTextsIn(roots []*yaml.Node) (groups []GroupText, err error) {
-	roots = slices.DeleteFunc(slices.Clone(roots), isNull)
-	for i, root := range roots {
-		switch kind := field(root, "kind").Value; {
-		case kind == "List" || kind == "PrometheusRuleList":
-			items, err := groupTextsIn(field(root, "items").Content)
-			if groups = append(groups, items...); err != nil {
-				return nil, err
-			}
-			continue
-		case kind == "PrometheusRule":
-			root = field(root, "spec")
-		case kind != "":
-			return nil, fmt.Errorf("line %d: a %.100s is no PrometheusRule", root.Line, kind)
-		case i > 0 && !isWrapped(root):
-			return nil, fmt.Errorf("it has several YAML documents: put the groups from line %d in the first", root.Line)
-		}
-		list := field(root, "groups")
-		if list.IsZero() || list.Kind != yaml.SequenceNode && !isNull(list) {
-			return nil, fmt.Errorf("the document at line %d has no list named groups", roots[i].Line)
-		}
-		for _, g := range list.Content {
-			if g = inlined(g); root != roots[i] {
-				dropEmptyDurations(g)
-			}
-			groups = append(groups, GroupText{g})
-		}
-	}
-	return groups, nil
-}
-
 // dropEmptyDurations takes them from a resource's group and its rules, where they stand for none.
 func dropEmptyDurations(n *yaml.Node) {
 	if n.Kind != yaml.MappingNode {
@@ -173,13 +154,13 @@ func dropEmptyDurations(n *yaml.Node) {
 	n.Content = kept
 }
 
-// checkWhole refuses a file of which some part would not be read, or that has nothing at all, as when the command that was to write it has failed.
+// CheckWhole refuses a file of which some part would not be read, or that has nothing at all, as when the command that was to write it has failed.
 // Either would take rules away in silence. It is only for a file that is being loaded.
-func checkWhole(text []byte) error {
+func CheckWhole(text []byte) error {
 	if text != nil && len(bytes.TrimSpace(text)) == 0 {
 		return errors.New(`it is empty: to remove its rules, delete it, or load "groups: []"`)
 	}
-	roots, err := documents(text, &growth{room: math.MaxInt64})
+	roots, err := documents(text, &Growth{Room: math.MaxInt64})
 	return cmp.Or(err, checkDocuments(roots))
 }
 
@@ -211,32 +192,6 @@ func checkFields(n *yaml.Node, known ...string) error {
 	return err
 }
 
-// inlined returns a copy of a node with no aliases and no merge keys, so that it can stand alone.
-func inlined(n *yaml.Node) *yaml.Node {
-	if n.Kind == yaml.AliasNode {
-		return inlined(n.Alias)
-	}
-	c := &yaml.Node{Kind: n.Kind, Style: n.Style &^ yaml.FoldedStyle, Tag: n.Tag, Value: n.Value}
-	var merged map[string]yaml.Node
-	if slices.ContainsFunc(n.Content, func(key *yaml.Node) bool { return key.Tag == "!!merge" }) && n.Decode(&merged) == nil {
-		for _, key := range slices.Sorted(maps.Keys(merged)) {
-			c.Content = append(c.Content, &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: key}, inlined(new(merged[key])))
-		}
-		return c
-	}
-	if strings.Contains(n.Value, "\n") && strings.TrimLeft(n.Value, " \t\n") != n.Value { // the encoder would indent it wrongly
-		c.Style = yaml.DoubleQuotedStyle
-	}
-	for _, child := range n.Content {
-		c.Content = append(c.Content, inlined(child))
-	}
-	return c
-}
-
-func fileOf(groups []GroupText) ([]byte, error) {
-	return yaml.Marshal(map[string][]GroupText{"groups": groups})
-}
-
 // dropForeign leaves a group only the fields of Prometheus. Thanos's strategy needs nothing, since no answer is ever partial.
 func (g GroupText) dropForeign() (aligned bool, err error) {
 	var foreign struct {
@@ -265,4 +220,33 @@ func (g GroupText) dropForeign() (aligned bool, err error) {
 	offset := max(foreign.Delay, foreign.Offset).String()
 	g.node.Content = append(kept, &yaml.Node{Kind: yaml.ScalarNode, Value: "query_offset"}, &yaml.Node{Kind: yaml.ScalarNode, Value: offset})
 	return foreign.Aligned, nil
+}
+
+// ParseBytes is about the most memory that Parse takes for the YAML nodes of a file. A node can be two bytes of it.
+func ParseBytes(text []byte) (total int64) {
+	const nodeBytes = 500
+	if bytes.HasPrefix(text, []byte("\xff\xfe")) || bytes.HasPrefix(text, []byte("\xfe\xff")) {
+		text, _ = unicode.UTF16(unicode.BigEndian, unicode.UseBOM).NewDecoder().Bytes(text) // it replaces what is invalid
+	}
+	for _, opener := range []string{"\n", "\r", "\u0085", "\u2028", "\u2029", ",", "[", "{", "- ", "? ", "-\t", "?\t"} {
+		total += nodeBytes * int64(bytes.Count(text, []byte(opener)))
+	}
+	return total - nodeBytes*int64(bytes.Count(text, []byte("\r\n")))
+}
+
+// checkNodes refuses bad keys, and a template with more actions than one of the greatest size can have.
+// Parsing it recurses as deep as they nest, on every node that loads the file.
+func checkNodes(n *yaml.Node) error {
+	if err := checkKeys(n); err != nil {
+		return err
+	}
+	if strings.Count(n.Value, "{{") > template.MaxBytes/len("{{.}}") {
+		return fmt.Errorf("line %d passes the limit of %d KiB for a template", n.Line, template.MaxBytes>>10)
+	}
+	for _, child := range n.Content {
+		if err := checkNodes(child); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,4 +1,4 @@
-package rules
+package expression
 
 import (
 	"context"
@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"pail/internal/base/keys"
+	"pail/internal/rules/rulefile"
 	"pail/internal/sched"
 	"pail/internal/signal"
 	tracequery "pail/internal/traces/query"
@@ -25,10 +26,10 @@ import (
 
 // TraceQL has no ranges. So an evaluation is of the spans that start in the interval which ends at its time, and each span is in exactly one.
 
-// spanMetric is a rule's expression in TraceQL.
-type spanMetric struct {
+// SpanMetric is a rule's expression in TraceQL.
+type SpanMetric struct {
 	query          *traceql.Query
-	window, offset time.Duration
+	Window, Offset time.Duration
 	names          []string // of the labels that its by gives
 }
 
@@ -50,32 +51,35 @@ var (
 )
 
 // compileTraceQL is for an expression that is in neither of the other languages, as an error says.
-func (r *Rule) compileTraceQL(grown *growth, neither error) error {
-	if !strings.HasPrefix(r.Expr, "{") && !strings.HasPrefix(r.Expr, "(") {
+func (c *Compiled) compileTraceQL(text string, grown *rulefile.Growth, neither error) error {
+	if !strings.HasPrefix(text, "{") && !strings.HasPrefix(text, "(") {
 		return neither
 	}
-	s, text := new(spanMetric), r.Expr
+	s := new(SpanMetric)
 	if found := offsetSuffix.FindStringSubmatch(text); found != nil {
 		offset, err := model.ParseDuration(found[1])
-		if err != nil || time.Duration(offset) > maxInterval {
-			return fmt.Errorf("its offset must be a duration of at most %s", model.Duration(maxInterval))
+		if err != nil || time.Duration(offset) > MaxInterval {
+			return fmt.Errorf("its offset must be a duration of at most %s", model.Duration(MaxInterval))
 		}
-		s.offset, text = time.Duration(offset), strings.TrimSuffix(text, found[0])
+		s.Offset, text = time.Duration(offset), strings.TrimSuffix(text, found[0])
 	}
 	var err error
-	if s.query, err = traceql.Parse(text, grown.regexps()); err != nil {
+	if s.query, err = traceql.Parse(text, grown.Regexps()); err != nil {
 		return fmt.Errorf("%w nor TraceQL (%w)", neither, err)
 	}
 	if err := s.check(); err != nil {
 		return err
 	}
-	r.spans, r.repeatable = s, true
-	r.stepwise = s.query.Metric.Ranks() // bottomk would choose the zeros that only a range has
+	c.Spans, c.Repeatable = s, true
+	c.Stepwise = s.query.Metric.Ranks() // bottomk would choose the zeros that only a range has
 	return nil
 }
 
+// Text returns the query without its offset, which is no part of TraceQL.
+func (s *SpanMetric) Text() string { return s.query.Text }
+
 // check also names the labels.
-func (s *spanMetric) check() error {
+func (s *SpanMetric) check() error {
 	m := s.query.Metric
 	switch {
 	case m == nil:
@@ -120,27 +124,30 @@ func labelValue(v traceql.Value) string {
 	return v.String()
 }
 
-// measure answers a rule in TraceQL for some evaluations, in Unix milliseconds.
-func (s store) measure(ctx context.Context, tenant string, m *spanMetric, from, to, step int64) (promql.Matrix, error) {
-	if to > from && step != m.window.Milliseconds() {
+// readFunc runs a query.
+type readFunc func(context.Context, signal.Query, func(context.Context, signal.Scanner) error) (warnings []string, err error)
+
+// Measure answers a rule in TraceQL for some evaluations, in Unix milliseconds.
+func (s *SpanMetric) Measure(ctx context.Context, read readFunc, tenant string, from, to, step int64) (promql.Matrix, error) {
+	if to > from && step != s.Window.Milliseconds() {
 		return nil, errOtherStep
 	}
-	first := time.UnixMilli(from).Add(-m.offset).UnixNano()
-	grid := traceql.Grid{First: uint64(first), Step: uint64(m.window), Points: int((to-from)/m.window.Milliseconds()) + 1}
+	first := time.UnixMilli(from).Add(-s.Offset).UnixNano()
+	grid := traceql.Grid{First: uint64(first), Step: uint64(s.Window), Points: int((to-from)/s.Window.Milliseconds()) + 1}
 	window := tracespan.Window{Start: grid.First - grid.Step + 1, End: grid.First + grid.Step*uint64(grid.Points-1)}
 	var found []traceql.Series
-	_, err := s.Read(ctx, signal.Query{Tenant: tenant, Kind: signal.Traces, Keys: keys.All}, func(ctx context.Context, scanner signal.Scanner) (err error) {
-		found, err = tracequery.Measure(ctx, scanner, m.query, window, grid)
+	_, err := read(ctx, signal.Query{Tenant: tenant, Kind: signal.Traces, Keys: keys.All}, func(ctx context.Context, scanner signal.Scanner) (err error) {
+		found, err = tracequery.Measure(ctx, scanner, s.query, window, grid)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return m.matrixOf(ctx, found)
+	return s.matrixOf(ctx, found)
 }
 
 // matrixOf leaves out the zeros of a group that has no span in some step, which a query of that step alone would not give.
-func (s *spanMetric) matrixOf(ctx context.Context, found []traceql.Series) (promql.Matrix, error) {
+func (s *SpanMetric) matrixOf(ctx context.Context, found []traceql.Series) (promql.Matrix, error) {
 	m := s.query.Metric
 	fills := m.Counts() && (len(s.names) > 0 || m.IsHistogram())
 	all := spanSeries{places: map[string]int{}, adds: m.Adds()}
@@ -148,7 +155,7 @@ func (s *spanMetric) matrixOf(ctx context.Context, found []traceql.Series) (prom
 		var points []promql.FPoint
 		for _, p := range one.Points {
 			if p.Value != 0 || !fills {
-				points = append(points, promql.FPoint{T: time.Unix(0, int64(p.Time)).Add(s.offset).UnixMilli(), F: p.Value})
+				points = append(points, promql.FPoint{T: time.Unix(0, int64(p.Time)).Add(s.Offset).UnixMilli(), F: p.Value})
 			}
 		}
 		b := labels.NewBuilder(labels.EmptyLabels())
@@ -206,13 +213,4 @@ func (s *spanSeries) add(set labels.Labels, points []promql.FPoint, weight float
 		}
 		(*sums)[i].F += weight * p.F
 	}
-}
-
-// measureAt answers a rule in TraceQL for one evaluation.
-func (s store) measureAt(ctx context.Context, tenant string, m *spanMetric, at time.Time) (found promql.Vector, err error) {
-	matrix, err := s.measure(ctx, tenant, m, at.UnixMilli(), at.UnixMilli(), 0)
-	for _, series := range matrix {
-		found = append(found, samplesOf(series)...)
-	}
-	return found, err
 }
