@@ -59,7 +59,7 @@ var (
 	auth    = flag.Bool("auth", true, "give each tenant a credential")
 	// lie shows that the checker can fail. It is off because the run then must. Set it after a change to the checker. The gain was
 	// not measured, and no journal entry covers it: see README.md here.
-	lie = flag.String("lie", "", "test the checker with any of: lose double half stale alert gap undelete wide immortal past future unaudited unselected unused lossless idle")
+	lie = flag.String("lie", "", "test the checker with any of: lose double half stale alert gap undelete wide immortal past future unaudited unselected unused lossless idle unseen shared")
 	// strictAcross makes a lost alert on another group's series fail the run. That bug is fixed, and no reason is recorded for its
 	// still being off: turn it on in any run. The gain was not measured. See
 	// journal/bugs/rul-1-alerts-on-another-groups-series.md.
@@ -76,15 +76,17 @@ var (
 	// ledgers checks deletions and caches of results. It is off because it adds to the load. Set it after a change to either, or to a
 	// summary or an index. See journal/outside-checks.md.
 	ledgers = flag.Int("ledgers", 0, "sets of rows of each signal that are written late, graphed again and again, and deleted in part, at once. Try 2")
-	// The next six check features that few runs need. They are off because each adds to the load or the time. Turn one on after a change
+	// The next eight check features that few runs need. They are off because each adds to the load or the time. Turn one on after a change
 	// to what it names. See journal/outside-checks.md.
-	hotBooks  = flag.Int("sheets", 0, "books of metrics that are asked for 20 times a second, at once. The nodes must say that sheets served them. Try 2")
-	teams     = flag.Bool("teams", false, "narrow some reads and tails by a credential, a person's groups or a header, and let credentials expire")
-	backups   = flag.Int("backups", 0, "back the store up while the faults last, and in the end restore so many of those, the last one and a salvage. Try 3")
-	disks     = flag.Bool("disks", false, "give each node a --cache-dir, which the fault rot spoils")
-	selectors = flag.Bool("selectors", false, "give some books a retention of their own, by selector")
-	beside    = flag.String("beside", "", "the folder of another pail of the same format, from which half of the nodes' processes come")
-	again     = flag.String("check", "", "only check this history.json")
+	hotBooks     = flag.Int("sheets", 0, "books of metrics that are asked for 20 times a second, at once. The nodes must say that sheets served them. Try 2")
+	teams        = flag.Bool("teams", false, "narrow some reads and tails by a credential, a person's groups or a header, and let credentials expire")
+	backups      = flag.Int("backups", 0, "back the store up while the faults last, and in the end restore so many of those, the last one and a salvage. Try 3")
+	disks        = flag.Bool("disks", false, "give each node a --cache-dir, which the fault rot spoils")
+	selectors    = flag.Bool("selectors", false, "give some books a retention of their own, by selector")
+	spanAlerts   = flag.Bool("spanrules", false, "also have rules in TraceQL count spans and alert on them")
+	ownReceivers = flag.Bool("ownreceivers", false, "make the receivers, under another path, the own Alertmanagers of the tenant whose alerts are tripped")
+	beside       = flag.String("beside", "", "the folder of another pail of the same format, from which half of the nodes' processes come")
+	again        = flag.String("check", "", "only check this history.json")
 
 	client  = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}}
 	began   = time.Now()
@@ -329,6 +331,10 @@ func run() {
 		must(pail("retention", "--tenant", "twin", "--match", selected, fmt.Sprint(briefly/1000, "s")))
 	}
 	loadRules()
+	if *spanAlerts {
+		loadSpanRules()
+		atAudit = append(atAudit, auditSpans)
+	}
 	if *herd > 0 {
 		loadHerd()
 	}
@@ -360,6 +366,9 @@ func run() {
 	}
 	for w := range *hotBooks {
 		loop(2000+w, func(d dice) { writeHotBook(load, d, &clients) })
+	}
+	if *spanAlerts {
+		loop(9, func(d dice) { sleep(load, 500*time.Millisecond); clients.Go(func() { sendWatchedSpan(load, d) }) })
 	}
 	if *teams {
 		loop(6, func(d dice) { probeTeam(d); sleep(load, 500*time.Millisecond) })
@@ -409,6 +418,7 @@ func run() {
 	sweep.Go(awaitSweep)
 	recovery()
 	settle()
+	awaitSpans()
 	awaitHerd()
 	garbage()
 	sweep.Wait()
