@@ -14,6 +14,7 @@ A successor trusts the receipts in the record, which would be another Alertmanag
 The former Alertmanager is sent nothing more, and its alerts expire in 15 minutes. Ends would be tidier, but a new password or one more member is also a change, and there they would resolve what still fires.
 
 Each of a tenant's own Alertmanagers has its own connections, and its own goroutine for overdue groups. In a test with 40 groups for each of three tenants, one that never answers delayed no other by a step of the test's clock.
+Such an Alertmanager may be run by the tenant, so its redirects are not followed.
 
 ## Doubt
 
@@ -28,4 +29,12 @@ Sending nothing at all while the policy cannot be read was rejected: in an outag
 
 A removal leaves its time in the policy. That tells it from a policy that a repair has reset, or that an older command has written without the field.
 
-**What is left open.** After a reset, a group that has no state yet goes to the nodes' Alertmanager, unless its node has seen another group of the tenant. A node of an earlier build of format 5 knows nothing of the setting.
+## Silences
+
+Pail stores none. A node passes each to the first member of the tenant's Alertmanager cluster that answers, with a matcher for `pail_tenant`. That is added in a tenant's own Alertmanager too, since nothing keeps the operator from giving two tenants one URL. A proxy for Alertmanager's whole API was rejected: its matchers can be negative or patterns, and a POST with an id replaces another's silence.
+
+A tenant lists and ends only the silences that have its matcher and whose author ends in "(through Pail)", so it cannot lift the operator's silence of a noisy tenant. These requests get two of an Alertmanager's 16 connections. The parameters are in the URL, because the audit event keeps that. `make interop` tries all this on a real Alertmanager.
+
+## What is left open
+
+After a reset, a group that has no state yet goes to the nodes' Alertmanager, unless its node has seen another group of the tenant. A node of an earlier build of format 5 knows nothing of the setting.

@@ -69,6 +69,12 @@ func (m *Alertmanager) Through(transport http.RoundTripper) *Alertmanager {
 	return m
 }
 
+// WithoutRedirects has m follow none, and returns m. A tenant that runs it could otherwise point a node at any address.
+func (m *Alertmanager) WithoutRedirects() *Alertmanager {
+	m.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return m
+}
+
 // sameMethod keeps a POST from being repeated as a GET, whose 200 would pass for a receipt.
 func sameMethod(request *http.Request, before []*http.Request) error {
 	if request.Method != before[0].Method || len(before) > maxRedirects {

@@ -86,7 +86,7 @@ func (r *Ruler) newDestination(set access.Alertmanagers) destination {
 		if r.ownTransport != nil {
 			m.Through(r.ownTransport)
 		}
-		d.alertmanagers = append(d.alertmanagers, m)
+		d.alertmanagers = append(d.alertmanagers, m.WithoutRedirects())
 	}
 	return d
 }

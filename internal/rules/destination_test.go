@@ -42,7 +42,7 @@ func (p *policyCopy) set(r *rig, tenant string, urls ...string) {
 	p.changed.Notify()
 }
 
-// switchboard is any number of Alertmanagers, by host. The one called "dead" never answers.
+// switchboard is any number of Alertmanagers, by host. The one called "dead" never answers, and "moved" redirects to "shared".
 type switchboard struct {
 	*rig
 	mu  sync.Mutex
@@ -53,6 +53,9 @@ func (b *switchboard) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.URL.Host == "dead" {
 		<-request.Context().Done()
 		return nil, errDown
+	}
+	if request.URL.Host == "moved" {
+		return &http.Response{StatusCode: http.StatusTemporaryRedirect, Header: http.Header{"Location": {"http://shared/api/v2/alerts"}}, Body: http.NoBody}, nil
 	}
 	if request.Method == http.MethodGet {
 		return b.alertmanagerStatus(), nil
@@ -105,7 +108,7 @@ const (
 func TestEachTenantsAlertsGoOnlyToItsOwnAlertmanagersAndADeadOneDelaysNobody(t *testing.T) {
 	withSwitchboard(t, func(r *rig, b *switchboard, policy *policyCopy) {
 		policy.set(r, "red", "http://red0", "http://red1", "http://dead")
-		policy.set(r, "green", "http://dead")
+		policy.set(r, "green", "http://dead", "http://moved")
 		for _, name := range []string{"red", "green", "blue"} {
 			text := "groups:\n"
 			for i := range 40 {
