@@ -45,8 +45,10 @@ type Block struct {
 	Data             []byte
 	Holds            signal.Contents
 	Reads, BytesRead atomic.Int64
-	memos            sync.Map
-	checksMemo       func(name string) bool
+	// OnRead, which may be nil, is told of each Read before it is answered.
+	OnRead     func([]signal.Span)
+	memos      sync.Map
+	checksMemo func(name string) bool
 }
 
 // Contents implements signal.Block.
@@ -58,6 +60,9 @@ func (b *Block) Size() int64 { return int64(len(b.Data)) }
 // Read implements signal.Block.
 func (b *Block) Read(_ context.Context, spans ...signal.Span) ([][]byte, error) {
 	b.Reads.Add(1)
+	if b.OnRead != nil {
+		b.OnRead(spans)
+	}
 	out := make([][]byte, len(spans))
 	for i, s := range spans {
 		if s.Offset < 0 || s.Length < 0 || s.Length > b.Size()-s.Offset {

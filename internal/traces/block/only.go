@@ -9,9 +9,6 @@ import (
 
 // WithOrigins adds what a judge needs to the columns of a read.
 func WithOrigins(columns []int) []int {
-	if columns == nil {
-		return nil
-	}
 	return slices.Compact(slices.Sorted(slices.Values(append([]int{ServiceColumn, OriginColumn}, columns...))))
 }
 

@@ -68,6 +68,15 @@ func ColumnOf(f traceql.Field) int {
 	return ServiceColumn
 }
 
+// SpanColumns returns all that a span is made from, which HashColumn is not among.
+func (b *Layout) SpanColumns() []int {
+	columns := make([]int, FixedColumns+len(b.Attributes))
+	for i := range columns {
+		columns[i] = i
+	}
+	return columns
+}
+
 // ColumnsIn returns the columns to read of a block, in order, or nil for all.
 func (p *Projection) ColumnsIn(b *Layout) (columns []int) {
 	if p == nil {

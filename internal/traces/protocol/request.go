@@ -28,7 +28,8 @@ type Request struct {
 	Only []uint64
 	// Within bounds the spans to outline.
 	Within *Bounds
-	// Bytes is what the sketches of a survey may take.
+	// Bytes is what the sketches of a survey may take. A search that has any has been estimated, and is likely to need every
+	// row group that the index leaves. It reads many at once, and this much of them whole.
 	Bytes int
 	// TraceQL is for the verbs of that language.
 	TraceQL TraceQLRequest

@@ -117,18 +117,26 @@ func Search(ctx context.Context, sc signal.Scanner, f span.Filter, limit int) ([
 	return decodeFound(ctx, sc, best)
 }
 
-func search(ctx context.Context, sc signal.Scanner, v protocol.Verb, f span.Filter, limit int) ([]protocol.Found, error) {
+// aheadBytes is what a piece may fetch of whole row groups before it knows that they have hits: about six of the fleet's.
+// More saves a round trip of a search for a rare span, and is fetched in vain for a common one. See journal/searches-of-traces.md.
+const aheadBytes = 8 << 20
+
+func search(ctx context.Context, sc signal.Scanner, v protocol.Verb, f span.Filter, limit int) (best []protocol.Found, err error) {
 	if limit <= 0 {
 		return nil, nil
 	}
-	starts, err := estimateStarts(ctx, sc, f, limit)
-	if err != nil {
-		return nil, err
+	starts, ahead := []uint64{f.Start}, 0
+	if len(sc.Pieces(keys.All)) > 1 && !signal.Restarted(ctx) {
+		if starts, err = estimateStarts(ctx, sc, f, limit); err != nil {
+			return nil, err
+		}
+		if f.IsIndexed() {
+			ahead = aheadBytes
+		}
 	}
-	var best []protocol.Found
 	for _, start := range starts {
 		f.Start = start
-		best, err = asking{Verb: v, Filter: f, Limit: limit}.traces(ctx, sc, keys.All)
+		best, err = asking{Verb: v, Filter: f, Limit: limit, Bytes: ahead}.traces(ctx, sc, keys.All)
 		if err != nil {
 			return nil, err
 		}
@@ -147,11 +155,9 @@ func search(ctx context.Context, sc signal.Scanner, v protocol.Verb, f span.Filt
 // is likely to leave limit traces in it, and the last is the window's own.
 func estimateStarts(ctx context.Context, sc signal.Scanner, f span.Filter, limit int) (starts []uint64, err error) {
 	var times []uint64
-	if len(sc.Pieces(keys.All)) > 1 && !signal.Restarted(ctx) {
-		err = asking{Verb: protocol.EstimateVerb, Filter: f, Limit: limit}.ask(ctx, sc, keys.All, func(r *wire.Reader) {
-			times = append(times, wire.ReadList(r, (*wire.Reader).Fixed)...)
-		})
-	}
+	err = asking{Verb: protocol.EstimateVerb, Filter: f, Limit: limit}.ask(ctx, sc, keys.All, func(r *wire.Reader) {
+		times = append(times, wire.ReadList(r, (*wire.Reader).Fixed)...)
+	})
 	slices.Sort(times)
 	for _, rank := range []int{limit + limit/8, 3 * limit} {
 		if rank <= len(times) {

@@ -79,7 +79,7 @@ func (s *Scan) Answer(ctx context.Context, q protocol.Request) (_ []byte, err er
 			hits = append(hits, protocol.Hit{ID: id})
 		}
 	case protocol.SearchVerb, protocol.SearchOutlineVerb, protocol.SearchIDsVerb:
-		if hits, err = s.search(ctx, &q.Filter, limit); err != nil {
+		if hits, err = s.search(ctx, &q.Filter, limit, int64(q.Bytes)); err != nil {
 			return nil, err
 		}
 		q.Filter.Window = span.AllTime
@@ -210,6 +210,9 @@ func (s *Scan) readGroup(ctx context.Context, g groupRef, columns []int, visit g
 
 // fetchGroup is readGroup, but decodes no column.
 func (s *Scan) fetchGroup(ctx context.Context, g groupRef, columns []int, visit groupVisitor) error {
+	if columns == nil {
+		columns = g.block.SpanColumns()
+	}
 	judge := s.newJudge(ctx)
 	if judge != nil {
 		columns = block.WithOrigins(columns)
@@ -229,7 +232,7 @@ func (s *Scan) fetchGroup(ctx context.Context, g groupRef, columns []int, visit 
 	defer r.Release()
 	var fetching round.Group
 	defer func() { _ = fetching.Wait() }() // even after a panic, r is not released while it is written
-	if columns == nil || slices.Contains(columns, block.OriginColumn) {
+	if slices.Contains(columns, block.OriginColumn) {
 		fetching.Go(func() (err error) {
 			r.Origins, err = g.block.Directory(ctx, origins, s.view.Borrow)
 			return err

@@ -62,21 +62,28 @@ type searching struct {
 	filter   *span.Filter
 	best     ranking
 	searched int
+	// ahead is how many more bytes of row groups to fetch whole, so that the spans of their hits need no other round trip.
+	ahead int64
 }
 
-func (s *Scan) search(ctx context.Context, f *span.Filter, limit int) ([]protocol.Hit, error) {
-	q := searching{Scan: s, filter: f, best: ranking{limit: limit}}
+// search begins with small waves, which spare a common span most of its reads, unless it may read ahead. See protocol.Request.Bytes.
+func (s *Scan) search(ctx context.Context, f *span.Filter, limit int, ahead int64) ([]protocol.Hit, error) {
+	q := searching{Scan: s, filter: f, best: ranking{limit: limit}, ahead: ahead}
+	wave, groupWave := 2, 4
+	if ahead > 0 {
+		wave, groupWave = estimatedBlocks, GroupsAtOnce
+	}
 	if err := q.inTail(ctx, f.Operation != "" || len(f.Tags) > 0); err != nil {
 		return nil, err
 	}
 	blocks := s.view.Blocks(f.Millis())
-	for wave := 2; len(blocks) > 0 && !q.best.closedTo(blocks[0].Contents().MaxTime); {
+	for len(blocks) > 0 && !q.best.closedTo(blocks[0].Contents().MaxTime) {
 		n := min(wave, len(blocks))
 		groups, err := q.groupsIn(ctx, blocks[:n])
 		if err != nil {
 			return nil, err
 		}
-		if err := q.inGroups(ctx, groups); err != nil {
+		if err := q.inGroups(ctx, groups, groupWave); err != nil {
 			return nil, err
 		}
 		blocks, wave = blocks[n:], nextWave(wave, len(groups))
@@ -105,7 +112,7 @@ func (s *Scan) estimate(ctx context.Context, f *span.Filter, limit int) ([]byte,
 	for _, h := range q.best.hits {
 		times = append(times, h.Start)
 	}
-	if indexed := len(f.Tags) == 0 && f.MinDuration == 0 && f.MaxDuration == 0; indexed && len(times) < limit {
+	if f.IsIndexed() && len(times) < limit {
 		blocks := s.view.Blocks(f.Millis())
 		groups, err := q.groupsIn(ctx, blocks[:min(len(blocks), estimatedBlocks)])
 		if err != nil {
@@ -177,12 +184,8 @@ func (q *searching) likelyHit(n *chunk.Run, mark uint16) (h protocol.Hit, ok boo
 	return h, ok && q.best.admits(h) && q.inView(&n.Trace)
 }
 
-func (q *searching) inGroups(ctx context.Context, groups []groupRef) error {
-	columns := block.HeadColumns
-	if len(q.filter.Tags) > 0 {
-		columns = nil
-	}
-	for wave := 4; ; wave = min(2*wave, GroupsAtOnce) {
+func (q *searching) inGroups(ctx context.Context, groups []groupRef, wave int) error {
+	for ; ; wave = min(2*wave, GroupsAtOnce) {
 		n := 0
 		for n < min(wave, len(groups)) && !q.best.closedTo(groups[n].newest) {
 			n++
@@ -193,12 +196,24 @@ func (q *searching) inGroups(ctx context.Context, groups []groupRef) error {
 		if q.searched > MaxSearchedSpans {
 			return ErrTooManySearched
 		}
-		err := round.Each(ctx, groups[:n], n, func(ctx context.Context, g groupRef) error { return q.readGroup(ctx, g, columns, q.inGroup) })
+		columns := map[groupRef][]int{}
+		for _, g := range groups[:n] {
+			columns[g] = q.columnsFor(g)
+		}
+		err := round.Each(ctx, groups[:n], n, func(ctx context.Context, g groupRef) error { return q.readGroup(ctx, g, columns[g], q.inGroup) })
 		if err != nil {
 			return err
 		}
 		groups = groups[n:]
 	}
+}
+
+// columnsFor returns those to fetch of the next row group, or nil for all.
+func (q *searching) columnsFor(g groupRef) []int {
+	if q.ahead -= g.block.Groups[g.group].Span(0, len(g.block.Columns)).Length; q.ahead >= 0 || len(q.filter.Tags) > 0 {
+		return nil
+	}
+	return block.HeadColumns
 }
 
 func (q *searching) inGroup(ctx context.Context, r *block.GroupReader) error {

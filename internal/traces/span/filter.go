@@ -36,6 +36,11 @@ func (f *Filter) Want(key, text string) {
 	}
 }
 
+// IsIndexed reports whether a row group is likely to have a match if its index of services and operations says so.
+func (f *Filter) IsIndexed() bool {
+	return len(f.Tags) == 0 && f.MinDuration == 0 && f.MaxDuration == 0
+}
+
 // MatchesHead tests all but the tags.
 func (f *Filter) MatchesHead(s *Span) bool {
 	return f.MatchesService(s.Service) && (f.Operation == "" || f.Operation == string(s.Name)) && f.MatchesTimes(s.Start, s.End)
