@@ -26,6 +26,17 @@ type slowPart struct {
 	gets int
 }
 
+func newSlowPart(perSecond int) *slowPart {
+	return &slowPart{Bucket: faults.Wrap(bucket.NewMemory(), faults.NewModel(faults.Stalls, 1)), cost: time.Second / time.Duration(perSecond)}
+}
+
+func newClients(t *testing.T, b bucket.Bucket, count int) (clients []*bucket.Client) {
+	for range count {
+		clients = append(clients, newClient(t, b, bucket.ClientOptions{}))
+	}
+	return clients
+}
+
 func (p *slowPart) Get(ctx context.Context, key string, opt bucket.GetOptions) (bucket.Object, error) {
 	if strings.HasPrefix(key, "slow") {
 		p.mu.Lock()
@@ -68,11 +79,8 @@ func TestGetsThatAPartOfTheStoreDelaysDoNotMultiply(t *testing.T) {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const perSecond, seconds = 960, 60
-				part := &slowPart{Bucket: faults.Wrap(bucket.NewMemory(), faults.NewModel(faults.Stalls, 1)), cost: time.Second / (perSecond / 24 * 3 / 2)}
-				var clients []*bucket.Client
-				for range nodes {
-					clients = append(clients, newClient(t, part, bucket.ClientOptions{}))
-				}
+				part := newSlowPart(perSecond / 24 * 3 / 2)
+				clients := newClients(t, part, nodes)
 				report := func(when string, seconds int, prefix string) (slow, others []time.Duration) {
 					slow, others = readSteadily(t, clients, perSecond, seconds, prefix)
 					t.Logf("%s: the part's median is %v, and its p99 %v; the others' p99 is %v, and their p99.9 %v",
@@ -120,4 +128,18 @@ func TestGetsThatAnOutageLostAreSentAgainThoughMuchWasWasted(t *testing.T) {
 			later.Wait()
 		}
 	})
+}
+
+// The nodes read so little that their prompt answers would take minutes to pay for what a burst has wasted.
+func TestQuietNodesHedgeStallsAgainSoonAfterAPartOfTheStoreWasSlow(t *testing.T) {
+	for _, c := range []struct{ nodes, served, quiet, rest int }{{12, 100, 50, 15}, {24, 200, 100, 5}} {
+		synctest.Test(t, func(t *testing.T) {
+			clients := newClients(t, newSlowPart(c.served), c.nodes)
+			readSteadily(t, clients, 24000, 1, "slow")
+			readSteadily(t, clients, c.quiet, c.rest, "")
+			_, others := readSteadily(t, clients, c.quiet, 60, "")
+			t.Logf("%d nodes: p99 %v, p99.7 %v", c.nodes, quantile(others, 0.99), quantile(others, 0.997))
+			assert.Less(t, quantile(others, 0.997), 350*time.Millisecond)
+		})
+	}
 }

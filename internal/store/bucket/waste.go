@@ -17,23 +17,29 @@ type waste struct {
 	// waited is the longest that an attempt has lately waited while later ones were answered, and noted is when it had.
 	waited time.Duration
 	noted  time.Time
+	// hung is when a call last seemed to hang.
+	hung time.Time
 	// silent is when the store last seemed to answer nothing. Waiting before that shows no queue.
 	silent time.Time
 	// apart is the queueTime as of the last probe.
 	apart time.Duration
 }
 
+func (w *waste) add() { w.attempts = min(w.attempts+1, mostWasted+1) }
+
 func (w *waste) forgive(attempts float64) { w.attempts = max(w.attempts-attempts, 0) }
 
 // isHigh means that an attempt which hangs is more likely to be in a queue than lost.
 func (w *waste) isHigh() bool { return w.attempts > mostWasted/2 }
 
+// allowsHedge gives calls their first hedges back once none hangs, since a quiet node takes minutes to be forgiven.
 func (w *waste) allowsHedge(first bool) bool {
-	return !w.isHigh() || first && w.attempts < mostWasted
+	return !w.isHigh() || first && (w.attempts < mostWasted || !within(&w.hung, 2*hangTime(0)))
 }
 
 // notePassed notes when an attempt began that is still waiting, and when the newest did that has been answered promptly.
 func (w *waste) notePassed(began, overtaking time.Time) {
+	w.hung = time.Now()
 	waited := min(overtaking.Sub(began), overtaking.Sub(w.silent))
 	if waited > w.waited || waited > 0 && !w.isRecent() {
 		w.waited, w.noted = waited, overtaking
