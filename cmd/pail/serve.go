@@ -22,6 +22,7 @@ import (
 	"pail/internal/compact"
 	"pail/internal/node"
 	"pail/internal/rules"
+	"pail/internal/rules/alertmanager"
 	"pail/internal/sched"
 	"pail/internal/store/bucket"
 )
@@ -115,9 +116,9 @@ func (c *serveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	alertmanagers := make([]*rules.Alertmanager, len(c.Alertmanager))
+	alertmanagers := make([]*alertmanager.Client, len(c.Alertmanager))
 	for i, url := range c.Alertmanager {
-		if alertmanagers[i], err = rules.NewAlertmanager(url); err != nil {
+		if alertmanagers[i], err = alertmanager.New(url); err != nil {
 			return err
 		}
 	}

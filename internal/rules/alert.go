@@ -55,9 +55,6 @@ type Alert struct {
 	Doubt string `json:"doubt,omitempty"`
 	// Removed says that an edit has ended it, or will. Another rule may give it now, so the end is not repeated.
 	Removed bool `json:"removed,omitempty"`
-
-	// link is its generatorURL, while it is being sent.
-	link string
 }
 
 // hold returns for how long Alertmanager would have had an alert that has ended, had it been sent on time.

@@ -17,6 +17,9 @@ import (
 	"pail/internal/rules/storable"
 )
 
+// addedToAlerts are the labels that an alert gains in the series that show it.
+var addedToAlerts = []string{model.MetricNameLabel, stateLabel}
+
 // annotationsOverhead is what the map of an alert's annotations takes in memory.
 const annotationsOverhead = 350
 
@@ -257,6 +260,3 @@ func (p *pass) showAlerts(before, active []Alert, at int64) error {
 func (a Alert) series() labels.Labels {
 	return labels.NewBuilder(a.Labels).Set(model.MetricNameLabel, alertsMetric).Set(stateLabel, a.State()).Labels()
 }
-
-// addedToAlerts are the labels that an alert gains in the series that show it.
-var addedToAlerts = []string{model.MetricNameLabel, stateLabel}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pail/internal/base/round"
+	"pail/internal/rules/alertmanager"
 	"pail/internal/rules/bundle"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
@@ -200,7 +201,7 @@ func (r *runner) rebuild(ctx context.Context, g *Group, etag string, line *state
 
 // doubtReceipts marks, in a state that the runner takes over, what Alertmanagers may have forgotten unseen.
 func (r *runner) doubtReceipts(g *Group, s *state) {
-	if r.now().Sub(time.UnixMilli(s.Evaluated)) > g.Interval+resendEvery { // no node would have seen a restart
+	if r.now().Sub(time.UnixMilli(s.Evaluated)) > g.Interval+alertmanager.ResendEvery { // no node would have seen a restart
 		s.forgetYoung()
 	} else {
 		s.forgetUneven()

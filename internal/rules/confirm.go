@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"pail/internal/rules/alertmanager"
 	"pail/internal/store/bucket"
 )
 
@@ -193,11 +194,11 @@ func (r *runner) waitForPredecessors(ctx context.Context, p *parcel, g *Group) e
 			if !a.EndInDoubt || a.ToldAt == 0 || a.FiredAt >= from.arrived || had >= hold {
 				continue
 			}
-			if hold > defaultHold {
-				hold = min(hold, r.to.alertmanagers[p.to].longestHold(ctx, g.Tenant))
+			if hold > alertmanager.DefaultHold {
+				hold = min(hold, r.to.alertmanagers[p.to].LongestHold(ctx, g.Tenant))
 			}
 			if had < hold {
-				until[a.Labels.Hash()] = now.Add(min(hold-had, resendEvery)).UnixMilli()
+				until[a.Labels.Hash()] = now.Add(min(hold-had, alertmanager.ResendEvery)).UnixMilli()
 			}
 		}
 		p.alerts = r.outbox.putOff(*p, func(a Alert) int64 {

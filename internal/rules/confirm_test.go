@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/round"
+	"pail/internal/rules/alertmanager"
 	"pail/internal/rules/bundle"
 	"pail/internal/store/bucket"
 )
@@ -78,7 +79,7 @@ func TestANodeThatCannotReadTheBucketKeepsItsAlertsAliveAndMarksThem(t *testing.
 		require.Greater(r.t, len(got), 10)
 		for i, s := range got[1:] {
 			assert.True(r.t, s.firing() && s.at.Before(got[i].EndsAt))
-			assert.Equal(r.t, doubtCutOff, s.Annotations[doubtAnnotation])
+			assert.Equal(r.t, doubtCutOff, s.Annotations[alertmanager.DoubtAnnotation])
 		}
 	})
 }
@@ -167,7 +168,7 @@ func TestAHiddenStatusPagesAgainOnlyIfTheSenderIsGone(t *testing.T) {
 			stop()
 			r.run(nodes[0])
 			until(t0, 900)
-			assert.Equal(r.t, gone, slices.ContainsFunc(r.take(), func(s sent) bool { return s.Annotations[doubtAnnotation] == doubtForgotten }))
+			assert.Equal(r.t, gone, slices.ContainsFunc(r.take(), func(s sent) bool { return s.Annotations[alertmanager.DoubtAnnotation] == doubtForgotten }))
 		})
 	}
 }

@@ -3,13 +3,15 @@ package rules
 import (
 	"slices"
 	"time"
+
+	"pail/internal/rules/alertmanager"
 )
 
 // An answer of the bucket is old by the time it arrives. Meanwhile a rival may have replaced the record and told Alertmanager,
 // and a request that crosses the rival's would undo it. So a node keeps quiet while it has reason to expect the next record:
 //
 //   - from when an evaluation is due, or it begins a put, until it has the outcome, for up to doubtAfter;
-//   - after it has found another node's record, since that one sends what the record owes, until it writes one or resendEvery has passed.
+//   - after it has found another node's record, since that one sends what the record owes, until it writes one or alertmanager.ResendEvery has passed.
 //
 // A page matters more than a crossing, so an alert that nobody has announced waits only if both hold.
 // So does the end of one that the node itself may have revived.
@@ -52,7 +54,7 @@ func (o *outbox) expectOwn(now time.Time) {
 // withoutCrossing returns those of some due alerts that need not wait, and how long until the others may go. The outbox's lock is held.
 func (o *outbox) withoutCrossing(to int, alerts []Alert, now time.Time) (_ []Alert, wait time.Duration) {
 	q := &o.hush
-	forRival := q.rivalSeen.Add(resendEvery).Sub(now)
+	forRival := q.rivalSeen.Add(alertmanager.ResendEvery).Sub(now)
 	var forEvaluation time.Duration
 	if len(alerts) == 0 {
 		q.heldSince[to] = time.Time{}

@@ -12,19 +12,20 @@ import (
 	"github.com/prometheus/common/model"
 
 	"pail/internal/base/round"
+	"pail/internal/rules/alertmanager"
 )
 
 // deliver keeps one Alertmanager up to date until ctx ends, or the runner is redirected, or is dismissed and has nothing to retract.
 // It never holds up an evaluation, or another Alertmanager.
 func (r *runner) deliver(ctx context.Context, to int) {
-	for retry, patience := firstRetry, askWait; ctx.Err() == nil && !r.isRedirected(); {
+	for retry, patience := firstRetry, alertmanager.AskWait; ctx.Err() == nil && !r.isRedirected(); {
 		posted := r.outbox.posted.Next()
 		nextLook := r.retract(ctx, to)
 		if r.moved.Load() && r.lastWords[to].isEmpty() {
 			return
 		}
 		if r.outbox.needsLongHold(to, r.latestNow()) {
-			r.outbox.limitHolds(to, r.to.alertmanagers[to].longestHold(ctx, r.group.Load().Tenant))
+			r.outbox.limitHolds(to, r.to.alertmanagers[to].LongestHold(ctx, r.group.Load().Tenant))
 		}
 		r.findRestart(ctx, to, r.outbox.inherited(to, r.latestNow()))
 		etag := r.outbox.postedETag()
@@ -32,12 +33,12 @@ func (r *runner) deliver(ctx context.Context, to int) {
 		if len(alerts) == 0 {
 			round.Wait(ctx, posted, min(wait, nextLook))
 		} else if err := r.sendUnlessRestarted(ctx, parcel{to, alerts, etag, patience}); err == nil {
-			retry, patience = firstRetry, askWait
+			retry, patience = firstRetry, alertmanager.AskWait
 		} else if errors.Is(err, errWithheld) {
-			round.Wait(ctx, posted, askWait)
+			round.Wait(ctx, posted, alertmanager.AskWait)
 		} else if errors.Is(err, errUnconfirmed) {
 			round.Wait(ctx, posted, patience)
-			patience = min(patience+firstRetry, sendTimeout) // or a bucket that stays slow would let no alert end
+			patience = min(patience+firstRetry, alertmanager.SendTimeout) // or a bucket that stays slow would let no alert end
 		} else if round.Sleep(ctx, retry) {
 			if retry == firstRetry {
 				r.Log.Warn("cannot notify, and will keep trying", "group", r.group.Load().Name, "err", err)
@@ -51,7 +52,7 @@ func (r *runner) deliver(ctx context.Context, to int) {
 func (r *runner) send(ctx context.Context, to int, alerts []Alert) (err error) {
 	defer round.Catch(&err)
 	slices.SortStableFunc(alerts, func(a, b Alert) int { return cmp.Compare(a.name(), b.name()) })
-	for len(alerts) > 0 && !errors.Is(err, errUnreachable) {
+	for len(alerts) > 0 && !errors.Is(err, alertmanager.ErrUnreachable) {
 		n, size := 1, alertBytes(alerts[:1])
 		for ; n < min(len(alerts), alertsAtOnce); n++ {
 			if size += alertBytes(alerts[n : n+1]); size > bytesAtOnce {
@@ -65,7 +66,7 @@ func (r *runner) send(ctx context.Context, to int, alerts []Alert) (err error) {
 		err = worse(err, unsure)
 		alerts = alerts[n:]
 	}
-	if errors.Is(err, errUnreachable) {
+	if errors.Is(err, alertmanager.ErrUnreachable) {
 		r.outbox.unreachable(to, r.latestNow())
 	}
 	if r.outbox.hasNewReceipts() {
@@ -76,7 +77,7 @@ func (r *runner) send(ctx context.Context, to int, alerts []Alert) (err error) {
 
 // worse returns the first of two errors, unless the second says that it is no use to go on.
 func worse(first, second error) error {
-	if first == nil || errors.Is(second, errUnreachable) {
+	if first == nil || errors.Is(second, alertmanager.ErrUnreachable) {
 		return second
 	}
 	return first
@@ -86,18 +87,18 @@ func worse(first, second error) error {
 func (r *runner) sendBatch(ctx context.Context, to int, batch []Alert) error {
 	err := r.offer(ctx, to, batch)
 	switch {
-	case err == nil || errors.Is(err, errUnreachable):
+	case err == nil || errors.Is(err, alertmanager.ErrUnreachable):
 		return err
 	case len(batch) > 1:
 		half := len(batch) / 2
-		if errors.Is(err, errSomeInvalid) { // only to tell whose they are
+		if errors.Is(err, alertmanager.ErrSomeInvalid) { // only to tell whose they are
 			half = slices.IndexFunc(batch, func(a Alert) bool { return a.name() != batch[0].name() })
 		}
-		if err = r.sendBatch(ctx, to, batch[:half]); errors.Is(err, errUnreachable) {
+		if err = r.sendBatch(ctx, to, batch[:half]); errors.Is(err, alertmanager.ErrUnreachable) {
 			return err
 		}
 		return worse(err, r.sendBatch(ctx, to, batch[half:]))
-	case errors.Is(err, errTooLarge):
+	case errors.Is(err, alertmanager.ErrTooLarge):
 		return r.offer(ctx, to, []Alert{batch[0].brief()})
 	}
 	return err
@@ -106,12 +107,12 @@ func (r *runner) sendBatch(ctx context.Context, to int, batch []Alert) error {
 // offer sends one batch, and notes if it was accepted.
 func (r *runner) offer(ctx context.Context, to int, batch []Alert) error {
 	g := r.group.Load()
-	err := r.to.alertmanagers[to].notifyAt(ctx, g.Tenant, r.External.describe(g, batch), r.latestNow)
-	r.lastWords[to].note(batch, err == nil || errors.Is(err, errSomeInvalid), r.latestNow())
+	err := r.to.alertmanagers[to].Notify(ctx, g.Tenant, r.External.describe(g, batch), r.latestNow)
+	r.lastWords[to].note(batch, err == nil || errors.Is(err, alertmanager.ErrSomeInvalid), r.latestNow())
 	switch {
 	case err == nil:
 		r.meters.notifications.Add(float64(len(batch)))
-	case errors.Is(err, errSomeInvalid) && batch[0].name() == batch[len(batch)-1].name(): // to insist would keep the valid ones from ever ending
+	case errors.Is(err, alertmanager.ErrSomeInvalid) && batch[0].name() == batch[len(batch)-1].name(): // to insist would keep the valid ones from ever ending
 		r.meters.notificationFailures.Inc()
 		r.outbox.rejected(batch[0].name(), err, r.latestNow())
 		r.Log.Error("an alert cannot be sent", "tenant", g.Tenant, "group", g.Name, "err", err)
@@ -121,7 +122,7 @@ func (r *runner) offer(ctx context.Context, to int, batch []Alert) error {
 	}
 	r.noteHidden(ctx, to, batch)
 	r.outbox.accepted(to, batch, r.latestNow())
-	if complaint, rejected := errors.AsType[invalidAlerts](err); rejected {
+	if complaint, rejected := errors.AsType[alertmanager.Complaint](err); rejected {
 		r.outbox.noteUntold(to, batch, &loss{reason: reasonRejected, err: fmt.Errorf("some of its alerts were rejected by Alertmanager: %w", complaint)})
 	}
 	return nil
@@ -162,7 +163,7 @@ func (o *outbox) rejected(name string, err error, now time.Time) {
 	if o.rejections == nil {
 		o.rejections = map[string]rejection{}
 	}
-	reason, _ := errors.AsType[invalidAlerts](err) // which lacks the URL, since tenants see it
+	reason, _ := errors.AsType[alertmanager.Complaint](err) // which lacks the URL, since tenants see it
 	o.rejections[name] = rejection{string(reason), now.UnixMilli()}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pail/internal/access"
+	"pail/internal/rules/alertmanager"
 )
 
 // A tenant's alerts go to the Alertmanagers that the access policy sets for it, or else to the node's. A runner has one destination
@@ -33,7 +34,7 @@ const SettingLost = "nobody is told of alerts, since the access policy has lost 
 
 // destination is where one tenant's alerts go.
 type destination struct {
-	alertmanagers []*Alertmanager
+	alertmanagers []*alertmanager.Client
 	// since is that of the setting, or 0 if the tenant has never had one.
 	since int64
 	// own says that they are not the node's. unknown says that there is such a setting, and the node's policy lacks it.
@@ -79,7 +80,7 @@ func (r *Ruler) newDestination(set access.Alertmanagers) destination {
 		d.alertmanagers = r.Alertmanagers
 	}
 	for _, base := range set.URLs {
-		m, err := NewAlertmanager(base)
+		m, err := alertmanager.New(base)
 		if err != nil { // a later build has stored it
 			return destination{since: set.Since, unknown: true}
 		}

@@ -16,6 +16,7 @@ import (
 
 	"pail/internal/access"
 	"pail/internal/base/round"
+	"pail/internal/rules/alertmanager"
 )
 
 // policyCopy is one node's copy of the access policy.
@@ -60,12 +61,12 @@ func (b *switchboard) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.Method == http.MethodGet {
 		return b.alertmanagerStatus(), nil
 	}
-	var list []notification
+	var list []alertmanager.Notification
 	assert.NoError(b.t, json.NewDecoder(request.Body).Decode(&list))
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, n := range list {
-		b.got[request.URL.Host] = append(b.got[request.URL.Host], sent{notification: n, at: time.Now()})
+		b.got[request.URL.Host] = append(b.got[request.URL.Host], sent{Notification: n, at: time.Now()})
 	}
 	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
 }
@@ -80,7 +81,7 @@ func (b *switchboard) sentTo(host string) []sent {
 // heard returns what an Alertmanager has been told, without repeats.
 func (b *switchboard) heard(host string) (story []string) {
 	for _, s := range b.sentTo(host) {
-		if line := fmt.Sprint(s.Labels.Get(TenantLabel), " ", s.Labels.Get("alertname"), " ", s.firing()); !slices.Contains(story, line) {
+		if line := fmt.Sprint(s.Labels.Get(alertmanager.TenantLabel), " ", s.Labels.Get("alertname"), " ", s.firing()); !slices.Contains(story, line) {
 			story = append(story, line)
 		}
 	}
@@ -89,10 +90,10 @@ func (b *switchboard) heard(host string) (story []string) {
 
 // node returns one whose flags name the Alertmanager "shared".
 func (b *switchboard) node(policy *policyCopy) *Ruler {
-	shared, err := NewAlertmanager("http://shared")
+	shared, err := alertmanager.New("http://shared")
 	require.NoError(b.t, err)
 	node := b.newRuler()
-	node.Alertmanagers, node.Policy, node.ownTransport = []*Alertmanager{shared.Through(b)}, policy, b
+	node.Alertmanagers, node.Policy, node.ownTransport = []*alertmanager.Client{shared.Through(b)}, policy, b
 	return node
 }
 
@@ -258,11 +259,11 @@ func TestOverdueGroupsAreReportedToTheTenantsOwnAlertmanager(t *testing.T) {
 
 func TestErrorsShowNoSecretOfAnAlertmanagersURL(t *testing.T) {
 	withRig(t, func(r *rig) {
-		m, err := NewAlertmanager("https://secret1:secret2@host/secret3?key=secret4")
+		m, err := alertmanager.New("https://secret1:secret2@host/secret3?key=secret4")
 		require.NoError(r.t, err)
 		for _, fault := range []*atomic.Bool{&r.badProxy, &r.noAlertmanager} {
 			fault.Store(true)
-			err := m.Through(r).notify(r.t.Context(), tenant, nil)
+			err := notify(r.t.Context(), m.Through(r), tenant, nil)
 			require.ErrorContains(r.t, err, "https://host")
 			assert.NotContains(r.t, err.Error(), "secret")
 		}

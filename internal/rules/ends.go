@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"pail/internal/rules/alertmanager"
 )
 
 // The end of a young alert waits for one more look at its rule, for up to endWait. An alert whose beginning came late, as after
@@ -20,7 +22,7 @@ func (p *pass) lookBeforeEnding(ctx context.Context, t *report) {
 		switch {
 		case a.LookBy > p.now+endMargin.Milliseconds():
 			p.ended[a.episode()] = true
-		case p.ended[a.episode()] && a.hold() < defaultHold && slices.ContainsFunc(p.latest.Rules, func(r *Rule) bool { return r.owns(a) }):
+		case p.ended[a.episode()] && a.hold() < alertmanager.DefaultHold && slices.ContainsFunc(p.latest.Rules, func(r *Rule) bool { return r.owns(a) }):
 			p.state.Resolved[i].LookBy = p.now + endWait.Milliseconds()
 		case a.LookBy <= p.now:
 			p.state.Resolved[i].LookBy = 0
@@ -79,14 +81,14 @@ func (s *state) release(looked []episode) {
 }
 
 // A late episode that lasts up to its rule's cursor is open: only further evaluations, and the looks that follow
-// them, can tell whether it goes on. So its end waits for those, and for up to defaultHold longer if they are held up.
+// them, can tell whether it goes on. So its end waits for those, and for up to alertmanager.DefaultHold longer if they are held up.
 
 // awaitLooks keeps back the end that stands for a finding.
 func (c claim) awaitLooks(end *Alert) {
 	end.HeldUntil = c.pass.nextLooks(c.rule)
 	end.OpenUntil = 0
 	if c.ongoing {
-		end.OpenUntil = end.HeldUntil + defaultHold.Milliseconds()
+		end.OpenUntil = end.HeldUntil + alertmanager.DefaultHold.Milliseconds()
 	}
 }
 

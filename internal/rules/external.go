@@ -9,6 +9,8 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"pail/internal/rules/alertmanager"
 )
 
 // maxLinkBytes bounds what a link adds to each alert. A longer one leads to the list of alerts instead.
@@ -27,15 +29,15 @@ func NewExternal(page string, added map[string]string) (External, error) {
 		return External{}, errors.New("--external-url must be like https://pail.example.com")
 	}
 	for name, text := range added {
-		if !model.UTF8Validation.IsValidLabelName(name) || name == TenantLabel || !model.LabelValue(text).IsValid() {
+		if !model.UTF8Validation.IsValidLabelName(name) || name == alertmanager.TenantLabel || !model.LabelValue(text).IsValid() {
 			return External{}, fmt.Errorf("--external-label cannot add %q", name)
 		}
 	}
 	return External{*u, added}, nil
 }
 
-// describe returns copies of a group's alerts with the external labels, and with links to their rules' queries.
-func (e External) describe(g *Group, alerts []Alert) []Alert {
+// describe returns a group's alerts as they are sent: with the external labels, and with links to their rules' queries.
+func (e External) describe(g *Group, alerts []Alert) []alertmanager.Alert {
 	byName := map[string][]*Rule{}
 	if e.URL.Host != "" {
 		for _, text := range slices.Backward(g.textsSince(0)) {
@@ -44,10 +46,11 @@ func (e External) describe(g *Group, alerts []Alert) []Alert {
 			}
 		}
 	}
-	alerts = slices.Clone(alerts)
+	described := make([]alertmanager.Alert, len(alerts))
 	for i, a := range alerts {
+		described[i] = alertmanager.Alert{Annotations: a.Annotations, FiredAt: a.FiredAt, ResolvedAt: a.ResolvedAt, Doubt: a.Doubt}
 		if k := slices.IndexFunc(byName[a.name()], func(r *Rule) bool { return r.owns(a) }); k >= 0 {
-			alerts[i].link = e.linkTo(byName[a.name()][k])
+			described[i].Link = e.linkTo(byName[a.name()][k])
 		}
 		b := labels.NewBuilder(a.Labels)
 		for name, text := range e.Labels {
@@ -55,9 +58,9 @@ func (e External) describe(g *Group, alerts []Alert) []Alert {
 				b.Set(name, text)
 			}
 		}
-		alerts[i].Labels = b.Labels()
+		described[i].Labels = b.Labels()
 	}
-	return alerts
+	return described
 }
 
 func (e External) linkTo(r *Rule) string {

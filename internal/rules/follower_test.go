@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/rules/alertmanager"
 	"pail/internal/rules/storable"
 	"pail/internal/store/catalog"
 )
@@ -175,7 +176,7 @@ func TestAReplayKnowsAnAlertByItsTypeAndUnitToo(t *testing.T) {
 }
 
 func TestAnAlertFiresOnceWhateverItsLabels(t *testing.T) {
-	for _, name := range []string{"__type__", "__unit__", "__other__", "alertstate", "alertname", "le", "quantile", "job", "a.b", storable.CutLabel, TenantLabel} {
+	for _, name := range []string{"__type__", "__unit__", "__other__", "alertstate", "alertname", "le", "quantile", "job", "a.b", storable.CutLabel, alertmanager.TenantLabel} {
 		for _, text := range []string{"1", `"\\é`, strings.Repeat("x", 20_000)} {
 			t.Run(fmt.Sprint(name, len(text)), func(t *testing.T) {
 				withRig(t, func(r *rig) {

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pail/internal/rules/alertmanager"
 )
 
 // Alertmanager looks at the alerts of a group once in its group_interval, here 10 minutes.
@@ -89,22 +91,24 @@ func (s *slowStatus) RoundTrip(*http.Request) (*http.Response, error) {
 
 func TestTenantsTakeTurnsToReadTheRoutesAndNoneWaitsLong(t *testing.T) {
 	withRig(t, func(r *rig) {
-		m, err := NewAlertmanager("http://pager")
+		m, err := alertmanager.New("http://pager")
 		require.NoError(r.t, err)
 		status := &slowStatus{rig: r}
-		m.client.Transport = status
+		m.Through(status)
 		for range 2 {
 			began := time.Now()
 			var all sync.WaitGroup
 			for i := range 60 {
-				all.Go(func() { assert.GreaterOrEqual(r.t, m.longestHold(r.t.Context(), fmt.Sprint(i)), defaultHold) })
+				all.Go(func() {
+					assert.GreaterOrEqual(r.t, m.LongestHold(r.t.Context(), fmt.Sprint(i)), alertmanager.DefaultHold)
+				})
 			}
 			all.Wait()
 			assert.Less(r.t, time.Since(began), 2*time.Second)
 		}
 		assert.False(r.t, status.crowded.Load())
 		for i := range 60 {
-			assert.Equal(r.t, defaultHold, m.longestHold(r.t.Context(), fmt.Sprint(i)))
+			assert.Equal(r.t, alertmanager.DefaultHold, m.LongestHold(r.t.Context(), fmt.Sprint(i)))
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/rules/alertmanager"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -198,8 +199,8 @@ func TestBugAnEndOnItsWayCutsNoLaterPageOfARival(t *testing.T) {
 		r.heat("1", plus(t0, 5), plus(t0, 19))
 		r.heat("1", plus(t0, 25), plus(t0, 200))
 		first, second := r.newRuler(), r.newRuler()
-		second.Alertmanagers[0].client.Transport = lingering{r, plus(t0, 1000)}
-		first.Alertmanagers[0].client.Transport = lingering{r, plus(t0, 19)}
+		second.Alertmanagers[0].Through(lingering{r, plus(t0, 1000)})
+		first.Alertmanagers[0].Through(lingering{r, plus(t0, 19)})
 		kill := r.run(first)
 		until(t0, 21)
 		kill()
@@ -230,7 +231,7 @@ func TestBugARestorePagesForNothingThatHasEnded(t *testing.T) {
 		r.write(t0, 9, "heat", "oven", "1")
 		r.start()
 		until(t0, 120)
-		assert.False(r.t, slices.ContainsFunc(r.take(), func(s sent) bool { return s.firing() && s.Annotations[doubtAnnotation] == "" }))
+		assert.False(r.t, slices.ContainsFunc(r.take(), func(s sent) bool { return s.firing() && s.Annotations[alertmanager.DoubtAnnotation] == "" }))
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"pail/internal/base/wire"
 	"pail/internal/metrics/query"
+	"pail/internal/rules/alertmanager"
 )
 
 const (
@@ -24,18 +25,17 @@ const (
 	endMargin = 2 * time.Second
 )
 
-// doubtAnnotation marks an alert that may be a false page, or a second one. A label would make it another alert.
+// These are the values of Alert.Doubt, which marks an alert that may be a false page, or a second one.
 const (
-	doubtAnnotation = "pail_doubt"
-	doubtLonger     = "late rows have made this alert longer, and it may have paged already"
-	doubtRepaired   = "a repair has given up rows, and this alert may be due to that alone"
-	doubtDeleted    = "rows of that time have been deleted, and this alert may be due to that alone"
-	doubtEdited     = "an edit has changed a query_offset, and this alert may be due to that alone, or may have paged already"
-	doubtReplaced   = "a recorded series could not be made again for that time, and this alert may be due to that alone"
-	doubtLost       = "its group has no record of that time, and this alert may have paged already"
-	doubtOutage     = "the store keeps failing, and this alert may be due to rows that senders still hold, or may have paged already"
-	doubtCutOff     = "its node cannot read the bucket, and another may have resolved this alert"
-	doubtForgotten  = "Alertmanager does not say whether it has restarted, and this alert may have paged already"
+	doubtLonger    = "late rows have made this alert longer, and it may have paged already"
+	doubtRepaired  = "a repair has given up rows, and this alert may be due to that alone"
+	doubtDeleted   = "rows of that time have been deleted, and this alert may be due to that alone"
+	doubtEdited    = "an edit has changed a query_offset, and this alert may be due to that alone, or may have paged already"
+	doubtReplaced  = "a recorded series could not be made again for that time, and this alert may be due to that alone"
+	doubtLost      = "its group has no record of that time, and this alert may have paged already"
+	doubtOutage    = "the store keeps failing, and this alert may be due to rows that senders still hold, or may have paged already"
+	doubtCutOff    = "its node cannot read the bucket, and another may have resolved this alert"
+	doubtForgotten = "Alertmanager does not say whether it has restarted, and this alert may have paged already"
 )
 
 // ledger has a group's episodes that have ended. With the alerts that fire, it tells what is news in a follower's findings.
@@ -200,7 +200,7 @@ func (p *pass) admit(r *Rule, findings []finding) (complete bool) {
 		case heardOf:
 			entry.shown, entry.told = c.known.shown, c.known.told
 			if f.inAlerts {
-				entry.shown, entry.told = maxHold.Milliseconds(), f.to
+				entry.shown, entry.told = alertmanager.MaxHold.Milliseconds(), f.to
 			}
 		case news:
 			room -= alertBytes([]Alert{f.alert})

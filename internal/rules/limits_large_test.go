@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/rules/alertmanager"
 	"pail/internal/rules/storable"
 	"pail/internal/sched"
 )
@@ -191,7 +192,7 @@ func TestOneTenantsGroupsDoNotHoldUpAnothersAlert(t *testing.T) {
 				first, theirs := time.Time{}, map[string]bool{}
 				pipes := pipeListener{make(chan net.Conn), make(chan struct{})}
 				server := http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-					var list []notification
+					var list []alertmanager.Notification
 					body, _ := io.ReadAll(request.Body)
 					time.Sleep(100 * time.Millisecond) // it keeps the alerts even if the sender has given up
 					mu.Lock()
@@ -205,9 +206,10 @@ func TestOneTenantsGroupsDoNotHoldUpAnothersAlert(t *testing.T) {
 				go func() { _ = server.Serve(pipes) }()
 				defer func() { _ = server.Close() }()
 				node := r.newRuler()
-				m, err := NewAlertmanager("http://alerts")
+				m, err := alertmanager.New("http://alerts")
 				require.NoError(r.t, err)
-				m.client.Transport.(*http.Transport).DialContext, node.Alertmanagers[0] = pipes.dial, m
+				transport := alertmanager.NewTransport()
+				transport.DialContext, node.Alertmanagers[0] = pipes.dial, m.Through(transport)
 				t0 := loadFile(r, `groups: [{name: g, interval: 1m, rules: [{alert: Hot, expr: 'last_over_time(heat[1h]) > 5'}]}]`)
 				many := "groups:\n" + numbered(groups, "- {name: g#, interval: 1m, rules: [{alert: A#, expr: vector(1)}]}\n")
 				require.NoError(r.t, r.library.Change(r.t.Context(), "blue", map[string][]byte{"f": []byte(many)}))

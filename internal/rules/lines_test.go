@@ -15,6 +15,7 @@ import (
 	"pail/internal/base/wire"
 	"pail/internal/logs"
 	"pail/internal/metrics/chunk"
+	"pail/internal/rules/alertmanager"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 )
@@ -80,7 +81,7 @@ func TestAnAlertOutlastsAnUpgradeAndAnotherTenantsGroupWithItsID(t *testing.T) {
 		got := r.take()
 		require.NotEmpty(r.t, got)
 		assert.False(r.t, slices.ContainsFunc(got, func(s sent) bool {
-			return !s.firing() || s.Labels.Get(TenantLabel) != "acme" || !s.StartsAt.Equal(firedAt)
+			return !s.firing() || s.Labels.Get(alertmanager.TenantLabel) != "acme" || !s.StartsAt.Equal(firedAt)
 		}), got)
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/metrics/query"
 	"pail/internal/metrics/series"
+	"pail/internal/rules/alertmanager"
 	"pail/internal/rules/expression"
 	"pail/internal/rules/memory"
 )
@@ -210,7 +211,7 @@ type follower struct {
 	contents
 	due           int64 // the row time up to which evaluations were due when the store last caught up
 	retention     time.Duration
-	alertmanagers []*Alertmanager // are only asked how long their routes wait
+	alertmanagers []*alertmanager.Client // are only asked how long their routes wait
 	memory        *memory.Pass
 	records       records
 	others        map[*Group]contents // the records that it has read
@@ -249,7 +250,7 @@ func (f follower) look(ctx context.Context, r *Rule, w window, recent bool) (fou
 	earlier, missed, err := f.lookAtAncestors(ctx, r, w, floor, recent)
 	earlier = slices.DeleteFunc(earlier, func(e finding) bool { return slices.ContainsFunc(found, e.isPartOf) })
 	if slices.ContainsFunc(earlier, func(e finding) bool { return e.cut }) && err == nil && w.to == w.done && w.to < result.Last {
-		w.to = min(w.to+(defaultHold+g.Interval).Milliseconds(), result.Last) // or the next look would find its rest, and page again
+		w.to = min(w.to+(alertmanager.DefaultHold+g.Interval).Milliseconds(), result.Last) // or the next look would find its rest, and page again
 		return f.look(ctx, r, w, recent)
 	}
 	line := append([]placement{own.placement}, g.ancestors(r.key)...)
@@ -309,9 +310,9 @@ func (f follower) lookAt(ctx context.Context, s stint, w window, recent bool) (f
 	if len(slices.DeleteFunc(run.episodes, isOld))+len(g.forerunners(r.key, w.from)) == 0 {
 		return nil, run.failed, nil
 	}
-	hold := defaultHold
+	hold := alertmanager.DefaultHold
 	for _, m := range f.alertmanagers {
-		hold = max(hold, m.longestHold(ctx, g.Tenant))
+		hold = max(hold, m.LongestHold(ctx, g.Tenant))
 	}
 	margin := min(hold, maxMargin)
 	wide := window{from: max(w.from-(margin+r.remembers()).Milliseconds(), s.floor), to: min(w.to+margin.Milliseconds(), s.last)}

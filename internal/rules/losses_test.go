@@ -13,6 +13,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/logs"
 	"pail/internal/metrics"
+	"pail/internal/rules/alertmanager"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
 	"pail/internal/store/catalog"
@@ -247,6 +248,6 @@ func TestALateRowFiresThoughAnEarlierFormatHadStoppedTheReplays(t *testing.T) {
 		until(t0, 2000)
 		got := r.take()
 		require.Equal(r.t, 1, episodesIn(got))
-		assert.Equal(r.t, doubtRepaired, got[0].Annotations[doubtAnnotation])
+		assert.Equal(r.t, doubtRepaired, got[0].Annotations[alertmanager.DoubtAnnotation])
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/rules/alertmanager"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -454,7 +455,7 @@ func TestNoSignsOfOutagesHoldAnAlertUpForOverTheLongestWait(t *testing.T) {
 					}
 					got := r.take()
 					require.NotEmpty(r.t, got)
-					assert.Equal(r.t, doubtOutage, got[0].Annotations[doubtAnnotation])
+					assert.Equal(r.t, doubtOutage, got[0].Annotations[alertmanager.DoubtAnnotation])
 				})
 			})
 		}

@@ -9,20 +9,17 @@ import (
 	"time"
 
 	"pail/internal/base/round"
+	"pail/internal/rules/alertmanager"
 	"pail/internal/store/commit"
 )
 
 const (
-	// resendEvery is how often a firing alert is repeated, and validFor how long
-	// Alertmanager takes it to fire without a repeat.
-	resendEvery = time.Minute
-	validFor    = 15 * time.Minute
-	// In its first minute it is repeated more often. Another node's end of the episode before may still be on its way then, and cut it short.
+	// In its first minute a firing alert is repeated more often than later. Another node's end of the episode before may still be on its way then, and cut it short.
 	resendYoungEvery = 10 * time.Second
 	// A node that has not caught up for this long after an evaluation was due may have been
 	// replaced. One that cannot read the record repeats an alert only as often as it must, lest it revive one that has ended.
 	doubtAfter    = 10 * time.Second
-	resendInDoubt = validFor / 3
+	resendInDoubt = alertmanager.ValidFor / 3
 	// maxHoldsAgain keeps an Alertmanager that is often unreachable from never hearing of an end. One that says it has restarted is not bound by it.
 	maxHoldsAgain = 3
 	// Alertmanagers that take an alert within this time have had it equally long.
@@ -95,10 +92,10 @@ func (r *receipt) since(a Alert) time.Time {
 // nextRepeat returns when an Alertmanager should be told again that an alert fires.
 func (r *receipt) nextRepeat(a Alert) time.Time {
 	isShown := a.ResolvedAt == 0 || a.EndInDoubt // or a rival has sent its end
-	if isShown && r.last.Sub(r.since(a)) < resendEvery {
+	if isShown && r.last.Sub(r.since(a)) < alertmanager.ResendEvery {
 		return r.last.Add(resendYoungEvery)
 	}
-	return r.last.Add(resendEvery)
+	return r.last.Add(alertmanager.ResendEvery)
 }
 
 func newOutbox(alertmanagers int) outbox {
@@ -107,7 +104,7 @@ func newOutbox(alertmanagers int) outbox {
 		receipts[i] = map[episode]*receipt{}
 	}
 	return outbox{
-		receipts: receipts, longestHolds: slices.Repeat([]time.Duration{defaultHold}, alertmanagers),
+		receipts: receipts, longestHolds: slices.Repeat([]time.Duration{alertmanager.DefaultHold}, alertmanagers),
 		hush: hush{heldSince: make([]time.Time, alertmanagers)},
 	}
 }
@@ -190,7 +187,7 @@ func (o *outbox) note(s *state, now time.Time, room bool) {
 			repeated := know > 0 && room && !a.Removed && len(s.Rules) > 0
 			return !repeated || age > repeatEndsFor || kept > repeatEndBytes
 		}
-		age = min(age, now.Sub(time.UnixMilli(a.ToldAt))-min(a.hold(), maxHold))
+		age = min(age, now.Sub(time.UnixMilli(a.ToldAt))-min(a.hold(), alertmanager.MaxHold))
 		return a.ToldAt != 0 && know > 0 && age > giveUpOnSome
 	})
 }
@@ -285,7 +282,7 @@ func (o *outbox) due(to int, now time.Time) (alerts []Alert, wait time.Duration)
 		r, at := o.receipts[to][a.episode()], now
 		switch {
 		case a.ResolvedAt != 0 && r != nil && r.resolved:
-			if at = r.last.Add(resendEvery); a.Removed || now.After(o.sureUntil) { // it may fire again on another node
+			if at = r.last.Add(alertmanager.ResendEvery); a.Removed || now.After(o.sureUntil) { // it may fire again on another node
 				continue
 			}
 		case (a.ResolvedAt == 0 || r.hasHad() && !r.lost && o.awaitsRecord(a)) && r != nil && !r.resolved:
@@ -380,7 +377,7 @@ func held(a Alert, r *receipt, hold time.Duration, now time.Time) (Alert, time.T
 	}
 	if repeat.Before(end) && end.Sub(now) > doubtAfter/2 {
 		a.ResolvedAt = 0
-		early := end.Add(-resendEvery / 2) // the last comes early, so that it crosses no rival's end
+		early := end.Add(-alertmanager.ResendEvery / 2) // the last comes early, so that it crosses no rival's end
 		if early.Before(repeat) && (r == nil || early.After(r.last)) {
 			return a, early
 		}
@@ -449,4 +446,26 @@ func (o *outbox) mayForget(to int, a Alert, down time.Time) bool {
 		had = min(had, a.hold())
 	}
 	return !r.resolved && had < o.longestHolds[to]
+}
+
+// needsLongHold reports whether an Alertmanager has yet to have some ended alert for much longer, were it held in full.
+func (o *outbox) needsLongHold(to int, now time.Time) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, a := range o.alerts {
+		r := o.receipts[to][a.episode()]
+		if a.ResolvedAt == 0 || a.hold() <= alertmanager.DefaultHold || r != nil && r.resolved {
+			continue
+		}
+		if r == nil && a.ToldAt == 0 || r.since(a).Add(a.hold()).Sub(now) > alertmanager.HoldMargin {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *outbox) limitHolds(to int, longest time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.longestHolds[to] = longest
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pail/internal/rules/alertmanager"
 )
 
 // Alertmanager knows an alert by its labels, so an end from the old group ends the new group's alert.
@@ -52,9 +54,9 @@ func TestARedirectIsNoReceipt(t *testing.T) {
 	defer manager.Close()
 	balancer := httptest.NewServer(http.RedirectHandler(manager.URL+"/api/v2/alerts", http.StatusMovedPermanently))
 	defer balancer.Close()
-	m, err := NewAlertmanager(balancer.URL)
+	m, err := alertmanager.New(balancer.URL)
 	require.NoError(t, err)
-	if m.notify(t.Context(), tenant, []Alert{{Labels: labels.FromStrings("alertname", "Hot"), FiredAt: 1}}) == nil {
+	if notify(t.Context(), m, tenant, []Alert{{Labels: labels.FromStrings("alertname", "Hot"), FiredAt: 1}}) == nil {
 		assert.NotZero(t, posted.Load(), "the alert counts as accepted, and Alertmanager never got it")
 	}
 }
@@ -144,7 +146,7 @@ func TestABatchThatIsTooLargeIsSentInParts(t *testing.T) {
 		}
 		r.write(plus(t0, 60), 1, "smoke")
 		node := r.newRuler()
-		node.Alertmanagers[0].client.Transport = smallProxy{r}
+		node.Alertmanagers[0].Through(smallProxy{r})
 		r.run(node)
 		until(t0, 600)
 		results, got := r.results(), map[string]map[uint64]bool{"Hot": {}, "Fire": {}}
@@ -193,7 +195,7 @@ func TestAlertsGetPastAProxyWithAnyLimit(t *testing.T) {
 				r.write(t0, 9, "heat", "oven", fmt.Sprint(i))
 			}
 			node := r.newRuler()
-			node.Alertmanagers[0].client.Transport = limitedProxy{r, status}
+			node.Alertmanagers[0].Through(limitedProxy{r, status})
 			r.run(node)
 			until(t0, 30)
 			assert.Len(r.t, r.take(), want)

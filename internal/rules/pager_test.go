@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pail/internal/rules/alertmanager"
 )
 
 // pager is an Alertmanager that knows of one alert. It goes down once, and has forgotten that when it is back.
@@ -46,7 +48,7 @@ func (m *pager) RoundTrip(request *http.Request) (*http.Response, error) {
 		body := fmt.Sprintf(`{"uptime": %q, "config": {"original": "route: {receiver: pager}"}}`, started.Format(time.RFC3339Nano))
 		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(body))}, nil
 	}
-	var list []notification
+	var list []alertmanager.Notification
 	err := json.NewDecoder(request.Body).Decode(&list)
 	for _, n := range list {
 		m.take(n.EndsAt.After(now))
@@ -86,9 +88,9 @@ func (r *rig) startFor(all ...*pager) (kill func()) {
 	node := r.newRuler()
 	node.Alertmanagers = nil
 	for i, transport := range all {
-		m, err := NewAlertmanager(fmt.Sprint("http://pager", i))
+		m, err := alertmanager.New(fmt.Sprint("http://pager", i))
 		require.NoError(r.t, err)
-		m.client.Transport = transport
+		m.Through(transport)
 		node.Alertmanagers = append(node.Alertmanagers, m)
 	}
 	return r.run(node)

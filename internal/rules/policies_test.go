@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/rules/alertmanager"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
 )
@@ -119,7 +120,7 @@ func TestASuccessorAnnouncesAnAlertThatAlertmanagerForgotUnseen(t *testing.T) {
 		r.write(plus(t0, 10), 9, "heat")
 		r.write(plus(t0, 60), 0, "heat")
 		node := r.newRuler()
-		node.Alertmanagers[0].client.Transport = hanging{r, plus(t0, 12)}
+		node.Alertmanagers[0].Through(hanging{r, plus(t0, 12)})
 		kill := r.run(node)
 		until(t0, 65)
 		kill()
@@ -188,7 +189,7 @@ func doubtsOf(all []sent) (doubts []string) {
 	for _, s := range all {
 		if episode := fmt.Sprint(s.Labels, s.StartsAt); s.firing() && !seen[episode] {
 			seen[episode] = true
-			doubts = append(doubts, s.Annotations[doubtAnnotation])
+			doubts = append(doubts, s.Annotations[alertmanager.DoubtAnnotation])
 		}
 	}
 	return doubts

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net/url"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"pail/internal/base/round"
+	"pail/internal/rules/alertmanager"
 	"pail/internal/store/catalog"
 )
 
@@ -21,10 +19,10 @@ func (r *runner) sendUnlessRestarted(ctx context.Context, p parcel) error {
 	to, alerts, m := p.to, p.alerts, r.to.alertmanagers[p.to]
 	ends := r.outbox.youngEnds(to, alerts, r.latestNow())
 	lost, sure := r.findRestart(ctx, to, ends)
-	if lost || !sure && m.hidesStart.Load() && r.outbox.doubtInherited(to, r.orphans(ends), r.latestNow()) {
+	if lost || !sure && m.HidesItsStart() && r.outbox.doubtInherited(to, r.orphans(ends), r.latestNow()) {
 		return nil
 	}
-	if again := r.outbox.announcedAgain(to, alerts); len(again) > 0 && m.startedAt(ctx, r.group.Load().Tenant).IsZero() && m.hidesStart.Load() {
+	if again := r.outbox.announcedAgain(to, alerts); len(again) > 0 && m.StartedAt(ctx, r.group.Load().Tenant).IsZero() && m.HidesItsStart() {
 		r.outbox.mark(to, alerts, again)
 	}
 	alerts, unconfirmed := r.confirm(ctx, p)
@@ -33,9 +31,7 @@ func (r *runner) sendUnlessRestarted(ctx context.Context, p parcel) error {
 	}
 	// It may have come back between the two requests.
 	if _, sure := r.findRestart(ctx, to, ends); !sure && ctx.Err() == nil {
-		m.warnOnce.Do(func() {
-			r.Log.Warn("Alertmanager does not say when it started, so a short alert is lost if it restarts unseen: let its status through", "url", m.name)
-		})
+		m.WarnOfHiddenStart(r.Log)
 	}
 	return nil
 }
@@ -44,10 +40,10 @@ func (r *runner) sendUnlessRestarted(ctx context.Context, p parcel) error {
 // may only mean that it was down. This must come before the receipts, or a state could drop the ends and write nothing off.
 func (r *runner) noteHidden(ctx context.Context, to int, batch []Alert) {
 	m, tenant := r.to.alertmanagers[to], r.group.Load().Tenant
-	if !m.startOf(tenant).withheld.Load() {
+	if !m.WithheldStart(tenant) {
 		return
 	}
-	if ends := r.outbox.youngEnds(to, batch, r.latestNow()); len(ends) > 0 && m.startedAt(ctx, tenant).IsZero() {
+	if ends := r.outbox.youngEnds(to, batch, r.latestNow()); len(ends) > 0 && m.StartedAt(ctx, tenant).IsZero() {
 		r.outbox.noteUntold(to, ends, &loss{reason: reasonHidden, err: errHiddenStatus})
 	}
 }
@@ -60,7 +56,7 @@ func (r *runner) findRestart(ctx context.Context, to int, alerts []Alert) (lost,
 	if len(alerts) == 0 {
 		return false, true
 	}
-	started := r.to.alertmanagers[to].startedAt(ctx, r.group.Load().Tenant)
+	started := r.to.alertmanagers[to].StartedAt(ctx, r.group.Load().Tenant)
 	return r.outbox.restarted(to, alerts, started), !started.IsZero()
 }
 
@@ -79,7 +75,7 @@ func (o *outbox) doubtInherited(to int, ends []Alert, now time.Time) (found bool
 	defer o.mu.Unlock()
 	for _, a := range ends {
 		r := o.receipts[to][a.episode()]
-		if r != nil && (!r.hasHad() || r.again.IsZero() && now.Sub(r.first) < resendEvery/2) && a.EndInDoubt && !o.hasSent(a) {
+		if r != nil && (!r.hasHad() || r.again.IsZero() && now.Sub(r.first) < alertmanager.ResendEvery/2) && a.EndInDoubt && !o.hasSent(a) {
 			r.lost = true
 			found = true
 		}
@@ -179,52 +175,4 @@ func (o *outbox) restarted(to int, alerts []Alert, started time.Time) (lost bool
 // isAnotherStart reports whether an Alertmanager has surely started once more, within the day for which an alert's end is tried.
 func isAnotherStart(started, known time.Time, a Alert) bool {
 	return started.After(known) && (a.ResolvedAt == 0 || started.Sub(time.UnixMilli(a.ResolvedAt)) < giveUpOnAll)
-}
-
-// knownStart is what an Alertmanager last said of its start. Groups that ask together share one request.
-type knownStart struct {
-	turn             round.Lock
-	started, askedAt time.Time
-	// withheld says that the last request that did not run out of time got no start. One that did may only have waited for its turn.
-	withheld atomic.Bool
-}
-
-func (m *Alertmanager) startOf(tenant string) *knownStart {
-	found, _ := m.starts.LoadOrStore(tenant, &knownStart{turn: round.NewLock(1)})
-	return found.(*knownStart)
-}
-
-// startedAt returns when the Alertmanager started, or zero if it does not say so within askWait.
-func (m *Alertmanager) startedAt(ctx context.Context, tenant string) time.Time {
-	wanted := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, askWait)
-	defer cancel()
-	known := m.startOf(tenant)
-	release, err := known.turn.Take(ctx)
-	if err != nil {
-		return time.Time{}
-	}
-	defer release()
-	if known.askedAt.Before(wanted) {
-		known.askedAt = time.Now()
-		known.started = m.readStart(ctx, tenant)
-		if ctx.Err() == nil {
-			known.withheld.Store(known.started.IsZero())
-		}
-	}
-	return known.started
-}
-
-func (m *Alertmanager) readStart(ctx context.Context, tenant string) time.Time {
-	release, err := m.asking.Take(ctx)
-	if err != nil {
-		return time.Time{}
-	}
-	defer release()
-	status, err := m.readStatus(ctx, tenant) // a proxy may let nothing but alerts through
-	started, _ := time.Parse(time.RFC3339, status.Uptime)
-	if _, unreachable := errors.AsType[*url.Error](err); !unreachable {
-		m.hidesStart.Store(started.IsZero())
-	}
-	return started
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/rules/alertmanager"
 	"pail/internal/signal"
 )
 
@@ -70,7 +71,7 @@ func (c takeover) sentAfter(r *rig, hangs bool) []sent {
 	r.write(plus(t0, 60), 0, "heat")
 	start := func() (kill func()) {
 		node := r.newRuler()
-		node.Alertmanagers[0].client.Transport = restarting{r, plus(t0, c.down), plus(t0, c.up), hangs}
+		node.Alertmanagers[0].Through(restarting{r, plus(t0, c.down), plus(t0, c.up), hangs})
 		return r.run(node)
 	}
 	kill := start()
@@ -142,13 +143,13 @@ func TestASuccessorKnowsThatAnEndedAlertRestsOnALateAlertmanager(t *testing.T) {
 				r.write(plus(t0, 70), 0, "heat")
 				start := func() (kill func()) {
 					node := r.newRuler()
-					node.Alertmanagers[0].client.Transport = upBetween{r, t0, plus(t0, 12)}
+					node.Alertmanagers[0].Through(upBetween{r, t0, plus(t0, 12)})
 					if c.hangs {
-						node.Alertmanagers[0].client.Transport = hanging{r, plus(t0, 12)}
+						node.Alertmanagers[0].Through(hanging{r, plus(t0, 12)})
 					}
-					second, err := NewAlertmanager("http://second")
+					second, err := alertmanager.New("http://second")
 					require.NoError(r.t, err)
-					second.client.Transport = upBetween{r, plus(t0, 60), plus(t0, 9000)}
+					second.Through(upBetween{r, plus(t0, 60), plus(t0, 9000)})
 					node.Alertmanagers = append(node.Alertmanagers, second)
 					return r.run(node)
 				}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"pail/internal/rules/alertmanager"
 )
 
 // Whatever a node sends as firing may land after another node's end, and revive the alert. So a node answers for its last
@@ -56,8 +58,8 @@ func (w *lastWords) isEmpty() bool { return len(w.firing)+len(w.ended) == 0 }
 
 // forgetExpired drops the alerts that have expired, and the ends so old that whatever they cut has been repeated.
 func (w *lastWords) forgetExpired(now time.Time) {
-	maps.DeleteFunc(w.firing, func(_ uint64, word lastWord) bool { return now.Sub(word.sent) > validFor })
-	maps.DeleteFunc(w.ended, func(_ uint64, word lastWord) bool { return now.Sub(word.sent) > resendEvery })
+	maps.DeleteFunc(w.firing, func(_ uint64, word lastWord) bool { return now.Sub(word.sent) > alertmanager.ValidFor })
+	maps.DeleteFunc(w.ended, func(_ uint64, word lastWord) bool { return now.Sub(word.sent) > alertmanager.ResendEvery })
 }
 
 // mayHaveCut returns, as firing, the episodes of a state that are later than one of the ends, and had begun when that was sent.
@@ -104,15 +106,15 @@ func (r *runner) retract(ctx context.Context, to int) time.Duration {
 	if wait := time.Until(w.lookAt); wait > 0 {
 		return wait
 	}
-	patience, asked := min(max(askWait, w.pause), sendTimeout), r.now()
+	patience, asked := min(max(alertmanager.AskWait, w.pause), alertmanager.SendTimeout), r.now()
 	if len(w.ended) > 0 { // a page may be missing until the bucket answers
-		patience = sendTimeout
+		patience = alertmanager.SendTimeout
 	}
 	found, err := r.readLineage(ctx, loose, patience)
-	if err == nil && len(loose)+len(r.cutShort(w, found)) > 0 && found.fellDue(asked.Add(-askWait), r.now()) {
+	if err == nil && len(loose)+len(r.cutShort(w, found)) > 0 && found.fellDue(asked.Add(-alertmanager.AskWait), r.now()) {
 		found, err = r.readLineage(ctx, loose, patience) // only once, since every read may last an interval
 	}
-	w.pause = min(max(2*w.pause, firstRetry), resendEvery/4)
+	w.pause = min(max(2*w.pause, firstRetry), alertmanager.ResendEvery/4)
 	w.lookAt = time.Now().Add(w.pause)
 	if err != nil {
 		return w.pause

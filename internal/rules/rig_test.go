@@ -30,6 +30,7 @@ import (
 	"pail/internal/metrics"
 	"pail/internal/metrics/chunk"
 	"pail/internal/metrics/query"
+	"pail/internal/rules/alertmanager"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
 	"pail/internal/store/bucket"
@@ -58,9 +59,9 @@ type rig struct {
 
 	mu       sync.Mutex
 	sent     []sent
-	lastWord map[uint64]notification // by labels
-	ends     []sent                  // all of them, repeats too
-	firing   map[sender][]sent       // likewise
+	lastWord map[uint64]alertmanager.Notification // by labels
+	ends     []sent                               // all of them, repeats too
+	firing   map[sender][]sent                    // likewise
 	unseen   []signal.Write
 	// builtIn has the notifications of the built-in alert, which are in none of those. It may fire only for the reasons in allowed.
 	builtIn []sent
@@ -69,12 +70,12 @@ type rig struct {
 
 // sent is a notification, and when and from which node it came.
 type sent struct {
-	notification
+	alertmanager.Notification
 	at   time.Time
 	from string
 }
 
-func (s sent) repeats(o notification) bool { return reflect.DeepEqual(s.notification, o) }
+func (s sent) repeats(o alertmanager.Notification) bool { return reflect.DeepEqual(s.Notification, o) }
 
 func (s sent) firing() bool { return s.EndsAt.After(s.at) }
 
@@ -90,7 +91,7 @@ func (s sent) sender() sender {
 
 func withRig(t *testing.T, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rig{lastWord: map[uint64]notification{}, firing: map[sender][]sent{}, t: t, bucket: bucket.NewMemory(), stores: map[signal.Kind]*signaltest.Store{
+		r := &rig{lastWord: map[uint64]alertmanager.Notification{}, firing: map[sender][]sent{}, t: t, bucket: bucket.NewMemory(), stores: map[signal.Kind]*signaltest.Store{
 			signal.Metrics: signaltest.New(metrics.New(signaltest.Hasher), keys.Cuts{1 << 63}), signal.Logs: signaltest.New(logs.New(), nil),
 			signal.Traces: signaltest.New(traces.New(signaltest.Hasher), keys.Cuts{1 << 63}),
 		}}
@@ -155,7 +156,7 @@ func (r *rig) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.Method == http.MethodGet {
 		return r.alertmanagerStatus(), nil
 	}
-	var list []notification
+	var list []alertmanager.Notification
 	assert.NoError(r.t, json.NewDecoder(request.Body).Decode(&list))
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -201,7 +202,7 @@ func (r *rig) alertmanagerStatus() *http.Response {
 func (r *rig) promisedRepeat(s sent) bool {
 	return s.repeats(r.lastWord[s.Labels.Hash()]) && s.at.Sub(s.EndsAt) <= 5*time.Minute+10*time.Second &&
 		!slices.ContainsFunc(r.ends, func(o sent) bool {
-			return o.from == s.from && s.at.Sub(o.at) < time.Minute && s.repeats(o.notification)
+			return o.from == s.from && s.at.Sub(o.at) < time.Minute && s.repeats(o.Notification)
 		})
 }
 
@@ -212,7 +213,7 @@ func (r *rig) earlyRepeat(s sent) bool {
 		return false
 	}
 	isYoung := s.at.Sub(before[0].at) < time.Minute
-	return isYoung && s.at.Sub(before[len(before)-1].at) >= 10*time.Second && s.Annotations[doubtAnnotation] == last.Annotations[doubtAnnotation]
+	return isYoung && s.at.Sub(before[len(before)-1].at) >= 10*time.Second && s.Annotations[alertmanager.DoubtAnnotation] == last.Annotations[alertmanager.DoubtAnnotation]
 }
 
 // endsFrom returns when a node sent ends, repeats too, in seconds after t.
@@ -278,10 +279,10 @@ func (a alone) Roster() *catalog.Roster {
 
 func (r *rig) newRuler() *Ruler {
 	id := commit.NodeID(rand.Uint64())
-	m, err := NewAlertmanager("http://" + id.String()) // so that it knows who is calling
+	m, err := alertmanager.New("http://" + id.String()) // so that it knows who is calling
 	require.NoError(r.t, err)
-	m.client.Transport = r
-	return NewRuler(Config{Node: id, Members: alone(id), Library: r.newLibrary(), Backend: r, Memory: 1 << 30, Alertmanagers: []*Alertmanager{m}, Log: slog.New(slog.DiscardHandler)})
+	m.Through(r)
+	return NewRuler(Config{Node: id, Members: alone(id), Library: r.newLibrary(), Backend: r, Memory: 1 << 30, Alertmanagers: []*alertmanager.Client{m}, Log: slog.New(slog.DiscardHandler)})
 }
 
 // start starts a node that evaluates every group.
@@ -397,8 +398,8 @@ func loadFile(r *rig, text string) time.Time {
 
 func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
-func (m *Alertmanager) notify(ctx context.Context, tenant string, alerts []Alert) error {
-	return m.notifyAt(ctx, tenant, alerts, time.Now)
+func notify(ctx context.Context, m *alertmanager.Client, tenant string, alerts []Alert) error {
+	return m.Notify(ctx, tenant, External{}.describe(new(Group), alerts), time.Now)
 }
 
 func (r *rig) group(name string) *Group {

@@ -199,7 +199,7 @@ func TestAnAlertThatARivalRevivedBeforeItDiedIsEndedAgain(t *testing.T) {
 			got := r.take()
 			require.Len(r.t, got, 2)
 			stale := Alert{Labels: got[0].Labels, FiredAt: got[0].StartsAt.UnixMilli()}
-			require.NoError(r.t, r.newRuler().Alertmanagers[0].notify(r.t.Context(), tenant, []Alert{stale}))
+			require.NoError(r.t, notify(r.t.Context(), r.newRuler().Alertmanagers[0], tenant, []Alert{stale}))
 			if replaced {
 				kill()
 				r.start()
@@ -257,8 +257,8 @@ func TestANodeAnnouncesThePageThatItsOldEndHasCut(t *testing.T) {
 				first, second, view := r.newRuler(), r.newRuler(), &movable{}
 				view.evaluator.Store(uint64(first.Node))
 				first.Members = view
-				first.Alertmanagers[0].client.Transport = lingering{r, plus(t0, 19)}
-				second.Alertmanagers[0].client.Transport = lingering{r, plus(t0, 1000)}
+				first.Alertmanagers[0].Through(lingering{r, plus(t0, 19)})
+				second.Alertmanagers[0].Through(lingering{r, plus(t0, 1000)})
 				r.run(first)
 				until(t0, 21)
 				view.evaluator.Add(1)
@@ -285,8 +285,8 @@ func TestAPageThatADeadNodesEndHasCutIsAnnouncedAgain(t *testing.T) {
 			r.heat("1", plus(t0, 5), plus(t0, 19))
 			r.heat("1", plus(t0, 25), plus(t0, ends))
 			first, second := r.newRuler(), r.newRuler()
-			first.Alertmanagers[0].client.Transport = lingering{r, plus(t0, 19)}
-			second.Alertmanagers[0].client.Transport = lingering{r, plus(t0, 1000)}
+			first.Alertmanagers[0].Through(lingering{r, plus(t0, 19)})
+			second.Alertmanagers[0].Through(lingering{r, plus(t0, 1000)})
 			kill := r.run(first)
 			until(t0, 21)
 			kill()

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"pail/internal/base/round"
+	"pail/internal/rules/alertmanager"
 	"pail/internal/rules/bundle"
 	"pail/internal/rules/memory"
 	"pail/internal/sched"
@@ -55,7 +56,7 @@ type Config struct {
 	// PeerIsShut, unless it is nil, asks another member the same.
 	PeerIsShut func(context.Context, catalog.Member) bool
 	// Alertmanagers are for the tenants that the Policy, which may be nil, gives none of their own.
-	Alertmanagers []*Alertmanager
+	Alertmanagers []*alertmanager.Client
 	Policy        Policy
 	External      External
 	RetryWait     time.Duration  // the longest that rules wait for senders after an outage
@@ -203,7 +204,7 @@ func (r *Ruler) Run(ctx context.Context) {
 		}
 	})
 	runners := map[groupKey]*runner{}
-	reporters := map[*Alertmanager]context.CancelFunc{}
+	reporters := map[*alertmanager.Client]context.CancelFunc{}
 	for ctx.Err() == nil {
 		changed, polled, set := r.Members.Changed(), r.polled.Next(), r.policyChanged()
 		for _, report := range r.assignReporters(ctx, reporters) {
@@ -298,7 +299,7 @@ func (r *Ruler) load(tenant string, shelf *Shelf, before *loadedShelf) *loadedSh
 
 // presentCopy returns the node's latest copy of a group, or errWaiting while it loads a later one.
 func (r *Ruler) presentCopy(ctx context.Context, g *Group) (*Group, error) {
-	ctx, cancel := context.WithTimeout(ctx, askWait)
+	ctx, cancel := context.WithTimeout(ctx, alertmanager.AskWait)
 	defer cancel()
 	in, err := r.Library.refresh.Join(ctx)
 	loaded := r.shelfOf(g.Tenant)

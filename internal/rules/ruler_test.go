@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/rules/alertmanager"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -38,8 +39,8 @@ func TestASuccessorKeepsTheTimerAndMakesUpForLostTime(t *testing.T) {
 		until(t0, 61)
 		got := r.take()
 		require.Len(r.t, got, 1)
-		assert.Equal(r.t, sent{notification{
-			labels.FromStrings("alertname", "Hot", TenantLabel, tenant), map[string]string{"says": "it is 9"}, plus(t0, 60), plus(t0, 60).Add(validFor), "",
+		assert.Equal(r.t, sent{alertmanager.Notification{
+			Labels: labels.FromStrings("alertname", "Hot", alertmanager.TenantLabel, tenant), Annotations: map[string]string{"says": "it is 9"}, StartsAt: plus(t0, 60), EndsAt: plus(t0, 60).Add(alertmanager.ValidFor), GeneratorURL: "",
 		}, plus(t0, 60).Local(), got[0].from}, got[0])
 		assert.Empty(r.t, r.values(`ALERTS{alertstate="pending"}`))
 		assert.Equal(r.t, []float64{float64(t0.Unix())}, r.values("ALERTS_FOR_STATE"))

@@ -29,10 +29,10 @@
 //
 // Alertmanager believes the last request, forgets all when it restarts, and says nothing of an alert that it had only briefly. So a
 // node reads the record before it sends (confirm.go), ends again what it may have revived (retract.go), announces again what may
-// have been forgotten (restart.go), and holds a late alert for as long as it would have fired (hold.go).
+// have been forgotten (restart.go), and holds a late alert for as long as it would have fired (outbox.go).
 //
 // What needs no group is in packages below: rulefile reads files, expression and template compile their parts, storable
-// fits labels to the limits, bundle stores records, and memory pays for it all.
+// fits labels to the limits, bundle stores records, alertmanager sends alerts, and memory pays for it all.
 //
 // The invariants are:
 //

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pail/internal/rules/alertmanager"
 )
 
 // upBetween is an Alertmanager that can be reached only from one time to another.
@@ -35,10 +37,10 @@ func toldToSecondOf(r *rig, first func(t0 time.Time) http.RoundTripper, secondBe
 	r.write(plus(t0, 10), 9, "heat")
 	r.write(plus(t0, 70), 0, "heat")
 	node := r.newRuler()
-	node.Alertmanagers[0].client.Transport = first(t0)
-	second, err := NewAlertmanager("http://second")
+	node.Alertmanagers[0].Through(first(t0))
+	second, err := alertmanager.New("http://second")
 	require.NoError(r.t, err)
-	second.client.Transport = upBetween{r, plus(t0, secondBegins), plus(t0, 9000)}
+	second.Through(upBetween{r, plus(t0, secondBegins), plus(t0, 9000)})
 	node.Alertmanagers = append(node.Alertmanagers, second)
 	r.run(node)
 	until(t0, 2400)
@@ -176,10 +178,10 @@ func TestASuccessorKnowsThatAnAlertmanagerGotAnAlertLate(t *testing.T) {
 				r.write(plus(t0, 70), 0, "heat")
 				start := func() (kill func()) {
 					node := r.newRuler()
-					node.Alertmanagers[0].client.Transport = upBetween{r, t0, plus(t0, 12)}
-					second, err := NewAlertmanager("http://second")
+					node.Alertmanagers[0].Through(upBetween{r, t0, plus(t0, 12)})
+					second, err := alertmanager.New("http://second")
 					require.NoError(r.t, err)
-					second.client.Transport = upBetween{r, plus(t0, 45), plus(t0, 9000)}
+					second.Through(upBetween{r, plus(t0, 45), plus(t0, 9000)})
 					node.Alertmanagers = append(node.Alertmanagers, second)
 					return r.run(node)
 				}
@@ -204,9 +206,9 @@ func TestASuccessorDoesNotAnnounceAnEndedAlertAgainForAnAlertmanagerThatIsDown(t
 		r.write(plus(t0, 60), 0, "heat")
 		start := func() (kill func()) {
 			node := r.newRuler()
-			second, err := NewAlertmanager("http://second")
+			second, err := alertmanager.New("http://second")
 			require.NoError(r.t, err)
-			second.client.Transport = upBetween{rig: r}
+			second.Through(upBetween{rig: r})
 			node.Alertmanagers = append(node.Alertmanagers, second)
 			return r.run(node)
 		}

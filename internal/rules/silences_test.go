@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/refusal"
+	"pail/internal/rules/alertmanager"
 )
 
 func TestASilenceGoesToAMemberThatAnswersAndNowhereInDoubt(t *testing.T) {
@@ -30,7 +31,7 @@ func TestASilenceGoesToAMemberThatAnswersAndNowhereInDoubt(t *testing.T) {
 			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(reply))}, nil
 		}}
 		silence := func() (string, error) {
-			return node.Silence(r.t.Context(), tenant, Silence{Labels: map[string]string{"alertname": "Hot"}}, time.Hour)
+			return node.Silence(r.t.Context(), tenant, alertmanager.Silence{Labels: map[string]string{"alertname": "Hot"}}, time.Hour)
 		}
 		policy.set(r, tenant, "http://dead")
 		_, err := silence()
@@ -49,7 +50,7 @@ func TestASilenceGoesToAMemberThatAnswersAndNowhereInDoubt(t *testing.T) {
 
 		policy.old.Store(false)
 		const one = `{"createdBy": "a (through Pail)", "matchers": [{"name": "pail_tenant", "value": "red", "isEqual": true}]}`
-		stored = "[" + strings.Repeat(one+",", maxSilences-1) + one + "]"
+		stored = "[" + strings.Repeat(one+",", alertmanager.MaxSilences-1) + one + "]"
 		_, err = silence()
 		require.ErrorContains(r.t, err, "limit of 100")
 		assert.Equal(r.t, []string{"http://live/prefix/api/v2/silences?key=a"}, posted)

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"pail/internal/base/round"
+	"pail/internal/rules/alertmanager"
 )
 
 // A node that cannot commit can write nothing off. So it sends the built-in alert from memory, one for each tenant,
@@ -63,7 +64,7 @@ func (r *Ruler) overdue(sure bool) []stall {
 }
 
 // reportStalls keeps one Alertmanager told of the node's overdue groups, until ctx ends.
-func (r *Ruler) reportStalls(ctx context.Context, m *Alertmanager) {
+func (r *Ruler) reportStalls(ctx context.Context, m *alertmanager.Client) {
 	var wasOverdue map[groupKey]bool
 	told := map[string]Alert{} // by tenant, until the end is accepted
 	for round.Sleep(ctx, stallsEvery) {
@@ -99,7 +100,7 @@ func (r *Ruler) reportStalls(ctx context.Context, m *Alertmanager) {
 }
 
 // assignReporters keeps one reportStalls for each Alertmanager that a tenant with rules has of its own. It returns those to start.
-func (r *Ruler) assignReporters(ctx context.Context, reporters map[*Alertmanager]context.CancelFunc) (added []func()) {
+func (r *Ruler) assignReporters(ctx context.Context, reporters map[*alertmanager.Client]context.CancelFunc) (added []func()) {
 	r.mu.Lock()
 	tenants := slices.AppendSeq(slices.Collect(maps.Keys(r.shelves)), maps.Keys(r.unread))
 	r.mu.Unlock()
@@ -122,12 +123,12 @@ func (r *Ruler) assignReporters(ctx context.Context, reporters map[*Alertmanager
 }
 
 // sendStall reports whether the alert was accepted. The next look tries again.
-func (r *Ruler) sendStall(ctx context.Context, m *Alertmanager, tenant string, a Alert) bool {
+func (r *Ruler) sendStall(ctx context.Context, m *alertmanager.Client, tenant string, a Alert) bool {
 	if a.ResolvedAt == 0 {
 		r.Log.Warn("rule groups are overdue", "tenant", tenant, "from", a.Annotations["from"], "err", a.Annotations["description"])
 	}
 	err := round.Try(func() error {
-		return m.notifyAt(ctx, tenant, r.External.describe(new(Group), []Alert{a}), r.latestNow)
+		return m.Notify(ctx, tenant, r.External.describe(new(Group), []Alert{a}), r.latestNow)
 	})
 	if err != nil {
 		r.meters.notificationFailures.Inc()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"pail/internal/rules/alertmanager"
 	"pail/internal/store/commit"
 )
 
@@ -144,7 +145,7 @@ func (s *state) firing() (alerts []Alert) {
 func (s *state) forgetYoung() {
 	for _, result := range s.Rules {
 		for i, a := range result.Alerts {
-			if a.ToldAt != 0 && s.Evaluated-a.ToldAt < defaultHold.Milliseconds() {
+			if a.ToldAt != 0 && s.Evaluated-a.ToldAt < alertmanager.DefaultHold.Milliseconds() {
 				result.Alerts[i].Forgotten = true
 			}
 		}

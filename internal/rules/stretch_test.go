@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/rules/alertmanager"
 	"pail/internal/signal"
 )
 
@@ -47,8 +48,8 @@ func TestAGroupKeepsUpThoughItsQueriesTakeLongerThanItsInterval(t *testing.T) {
 			assert.Equal(r.t, told[0].StartsAt, s.StartsAt)
 			assert.Equal(r.t, i < last, s.firing())
 		}
-		assert.Equal(r.t, time.Duration(last-1)*resendEvery, told[last-1].at.Sub(told[0].at), "no repeat is early")
-		assert.LessOrEqual(r.t, told[last].at.Sub(told[last-1].at), resendEvery, "no repeat is left out")
+		assert.Equal(r.t, time.Duration(last-1)*alertmanager.ResendEvery, told[last-1].at.Sub(told[0].at), "no repeat is early")
+		assert.LessOrEqual(r.t, told[last].at.Sub(told[last-1].at), alertmanager.ResendEvery, "no repeat is left out")
 		assert.Equal(r.t, []float64{100}, r.values("count_over_time(ticks[999s] offset 100s)"))
 	})
 }

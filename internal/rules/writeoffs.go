@@ -8,6 +8,8 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"pail/internal/rules/alertmanager"
 )
 
 // Every evaluation and every replay is made, owed, or written off. Code that moves a cursor past one without making it calls pass.writeOff:
@@ -116,7 +118,7 @@ func (p *pass) writeOff(rule string, l loss) {
 	w.From = min(w.From, l.from)
 	w.To = max(w.To, l.to)
 	w.Detail = fmt.Sprintf("%.*s", maxErrorBytes, l.err)
-	w.ShownUntil = p.now + (p.latest.Interval + defaultHold).Milliseconds()
+	w.ShownUntil = p.now + (p.latest.Interval + alertmanager.DefaultHold).Milliseconds()
 	p.state.WrittenOff = all
 	p.changed = true
 }
@@ -174,7 +176,7 @@ func (p *pass) raiseBlindAlerts(before *state) {
 		}
 		a.ResolvedAt = a.FiredAt + 1
 		a.EndInDoubt = true
-		a.Carried = maxHold.Milliseconds() // the outbox cuts that to the longest wait of Alertmanager's routes
+		a.Carried = alertmanager.MaxHold.Milliseconds() // the outbox cuts that to the longest wait of Alertmanager's routes
 		a.HeldUntil = w.ShownUntil
 		p.state.Resolved = append(p.state.Resolved, a)
 	}

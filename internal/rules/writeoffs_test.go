@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/rules/alertmanager"
 	"pail/internal/store/bucket"
 )
 
@@ -65,7 +66,7 @@ func TestEvaluationsWhoseTextIsGoneShowInTheAlertTheLogAndTheStatus(t *testing.T
 		until(t0, 8*3600)
 		all := r.builtInAlerts()
 		end := all[slices.IndexFunc(all, func(s sent) bool { return !s.firing() })]
-		assert.InDelta(r.t, defaultHold.Seconds(), end.at.Sub(first.at).Seconds(), 15)
+		assert.InDelta(r.t, alertmanager.DefaultHold.Seconds(), end.at.Sub(first.at).Seconds(), 15)
 		assert.Equal(r.t, 1, episodesIn(all), "replays write off nothing again")
 		assert.Empty(r.t, r.results()[0].Error)
 	})
@@ -270,7 +271,7 @@ func TestANodeThatCannotCommitSaysSoFromMemory(t *testing.T) {
 		require.Equal(r.t, []string{"stalled"}, r.blind())
 		first := r.builtInAlerts()[0]
 		assert.Equal(r.t, node.Node.String(), first.Labels.Get("node"))
-		assert.Equal(r.t, tenant, first.Labels.Get(TenantLabel))
+		assert.Equal(r.t, tenant, first.Labels.Get(alertmanager.TenantLabel))
 		assert.Contains(r.t, first.Annotations["description"], `"g" in "f"`)
 		assert.True(r.t, r.wasBlindAt(plus(t0, 20)))
 

@@ -26,6 +26,9 @@ import (
 	"pail/internal/sched"
 )
 
+// RequestTimeout is how long a client has to send its request.
+const RequestTimeout = 30 * time.Second
+
 // What connections and requests are charged.
 const (
 	connBytes    = 32 << 10
@@ -152,6 +155,3 @@ func sizeOf(r *http.Request, redirected bool) int64 {
 	}
 	return int64(size + fieldBytes*len(r.Trailer))
 }
-
-// RequestTimeout is how long a client has to send its request.
-const RequestTimeout = 30 * time.Second

@@ -11,7 +11,7 @@ import (
 
 	"pail/internal/api"
 	"pail/internal/base/refusal"
-	"pail/internal/rules"
+	"pail/internal/rules/alertmanager"
 )
 
 var (
@@ -32,7 +32,7 @@ func (c call) listSilences(ctx context.Context) (any, error) {
 		return nil, err
 	}
 	all, err := c.Silences(ctx, c.tenant)
-	return append([]rules.Silence{}, all...), err
+	return append([]alertmanager.Silence{}, all...), err
 }
 
 // addSilence takes its parameters from the URL, which the audit event keeps.
@@ -41,7 +41,7 @@ func (c call) addSilence(ctx context.Context) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := rules.Silence{By: c.server.Author(c.r), Comment: form.Get("comment")}
+	s := alertmanager.Silence{By: c.server.Author(c.r), Comment: form.Get("comment")}
 	if err := json.Unmarshal([]byte(form.Get("labels")), &s.Labels); err != nil {
 		return nil, refusal.Invalid.Errorf(`the URL's parameter labels must be JSON, such as {"alertname":"NoTraffic"}`)
 	}
@@ -55,7 +55,7 @@ func (c call) addSilence(ctx context.Context) (any, error) {
 
 func (c call) endSilence(ctx context.Context) (any, error) {
 	err := c.EndSilence(ctx, c.tenant, c.r.PathValue("id"))
-	if errors.Is(err, rules.ErrNoSilence) {
+	if errors.Is(err, alertmanager.ErrNoSilence) {
 		return nil, notFound(err.Error())
 	}
 	return nil, err

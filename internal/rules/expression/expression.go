@@ -23,6 +23,12 @@ import (
 	"pail/internal/rules/rulefile"
 )
 
+// MaxInterval bounds the interval of a group, and any offset.
+const MaxInterval = 7 * 24 * time.Hour
+
+// logQLBytes is about the memory that LogQL takes once it is parsed, for each byte of its text.
+const logQLBytes = 40
+
 const maxNesting = 64
 
 // Compiled is a rule's expression, and what its text says about the rows that it reads.
@@ -188,9 +194,3 @@ func (c *Compiled) Language() string {
 
 // ReadsEvents reports whether the rule reads lines or spans, which count only in the windows that hold them.
 func (c *Compiled) ReadsEvents() bool { return c.Logs != nil || c.Spans != nil }
-
-// MaxInterval bounds the interval of a group, and any offset.
-const MaxInterval = 7 * 24 * time.Hour
-
-// logQLBytes is about the memory that LogQL takes once it is parsed, for each byte of its text.
-const logQLBytes = 40

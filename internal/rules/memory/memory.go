@@ -17,6 +17,15 @@ import (
 	"pail/internal/sched"
 )
 
+// PassBytes is how much a pass that is catching up writes before it commits.
+const PassBytes = 8 << 20
+
+// LeastForPass is what a small pass reserves, and so bounds how many a tenant has under way. Few come near PassBytes.
+const LeastForPass = PassBytes / 4
+
+// SampleBytes is the memory of a sample in an answer, besides its labels and histogram.
+const SampleBytes = 64
+
 // ErrOutgrown ends a pass, which gives back all that it holds. The next one waits for more before it begins.
 var ErrOutgrown = refusal.Busy.Errorf("the tenant's other groups are using its memory")
 
@@ -122,12 +131,3 @@ func (m *Pass) Mark() (giveBack func()) {
 	held := m.held
 	return func() { _ = m.Hold(held - m.held) }
 }
-
-// PassBytes is how much a pass that is catching up writes before it commits.
-const PassBytes = 8 << 20
-
-// LeastForPass is what a small pass reserves, and so bounds how many a tenant has under way. Few come near PassBytes.
-const LeastForPass = PassBytes / 4
-
-// SampleBytes is the memory of a sample in an answer, besides its labels and histogram.
-const SampleBytes = 64

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pail/internal/rules"
+	"pail/internal/rules/alertmanager"
 )
 
 const (
@@ -103,7 +104,7 @@ func (r *run) hear(n notification, from *node) (said string) {
 	}
 	var pairs []string
 	for name, text := range n.Labels {
-		if name != rules.TenantLabel {
+		if name != alertmanager.TenantLabel {
 			pairs = append(pairs, name+"="+text)
 		}
 	}

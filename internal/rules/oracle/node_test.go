@@ -14,6 +14,7 @@ import (
 	"pail/internal/logs"
 	"pail/internal/metrics"
 	"pail/internal/rules"
+	"pail/internal/rules/alertmanager"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
 	"pail/internal/store/bucket"
@@ -64,11 +65,11 @@ func (r *run) start(slot int) *node {
 }
 
 func (n *node) newRuler(ctx context.Context, client *bucket.Client) *rules.Ruler {
-	m, err := rules.NewAlertmanager("http://alertmanager")
+	m, err := alertmanager.New("http://alertmanager")
 	n.must(err)
 	return rules.NewRuler(rules.Config{
 		Node: n.id, Members: n, Library: rules.NewLibrary(ctx, client, n.unique), Backend: n, Memory: 1 << 30,
-		Alertmanagers: []*rules.Alertmanager{m.Through(n)}, Log: slog.New(slog.DiscardHandler), RetryWait: rules.SendersRetry,
+		Alertmanagers: []*alertmanager.Client{m.Through(n)}, Log: slog.New(slog.DiscardHandler), RetryWait: rules.SendersRetry,
 	})
 }
 

@@ -1,4 +1,4 @@
-package rules
+package alertmanager
 
 import (
 	"cmp"
@@ -18,15 +18,15 @@ import (
 
 const (
 	// Alertmanager looks at a group of alerts once in its group_interval, which is 5 minutes by default. So a
-	// late alert is held as firing for up to holdMargin longer than that, and up to maxHold if that cannot be read.
-	holdMargin  = time.Minute
-	defaultHold = 5*time.Minute + holdMargin
-	maxHold     = 24 * time.Hour
-	// Its configuration is read at most once in askEvery, and only while defaultHold may be too short for some alert.
+	// late alert is held as firing for up to HoldMargin longer than that, and up to MaxHold if that cannot be read.
+	HoldMargin  = time.Minute
+	DefaultHold = 5*time.Minute + HoldMargin
+	MaxHold     = 24 * time.Hour
+	// Its configuration is read at most once in askEvery, and only while DefaultHold may be too short for some alert.
 	askEvery       = time.Minute
 	maxStatusBytes = 4 << 20
-	// A parsed configuration takes 25 times its size, so tenants take turns. One that has waited askWait goes without.
-	askWait = time.Second
+	// A parsed configuration takes 25 times its size, so tenants take turns. One that has waited AskWait goes without.
+	AskWait = time.Second
 )
 
 // knownHold is what an Alertmanager last said of its routes.
@@ -36,8 +36,8 @@ type knownHold struct {
 	askedAt time.Time
 }
 
-// longestHold returns how long the Alertmanager must have an alert, to be sure that it has looked at it.
-func (m *Alertmanager) longestHold(ctx context.Context, tenant string) time.Duration {
+// LongestHold returns how long the Alertmanager must have an alert, to be sure that it has looked at it.
+func (m *Client) LongestHold(ctx context.Context, tenant string) time.Duration {
 	found, _ := m.holds.LoadOrStore(tenant, new(knownHold))
 	known := found.(*knownHold)
 	if _, due := known.get(); due {
@@ -50,11 +50,11 @@ func (m *Alertmanager) longestHold(ctx context.Context, tenant string) time.Dura
 func (k *knownHold) get() (hold time.Duration, due bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return cmp.Or(k.hold, maxHold), time.Since(k.askedAt) >= askEvery
+	return cmp.Or(k.hold, MaxHold), time.Since(k.askedAt) >= askEvery
 }
 
-func (m *Alertmanager) ask(ctx context.Context, tenant string, known *knownHold) {
-	waiting, cancel := context.WithTimeout(ctx, askWait)
+func (m *Client) ask(ctx context.Context, tenant string, known *knownHold) {
+	waiting, cancel := context.WithTimeout(ctx, AskWait)
 	defer cancel()
 	release, err := m.asking.Take(waiting)
 	if err != nil {
@@ -86,7 +86,7 @@ func (r route) longestWait() time.Duration {
 	return longest
 }
 
-func (m *Alertmanager) readHold(ctx context.Context, tenant string) (time.Duration, error) {
+func (m *Client) readHold(ctx context.Context, tenant string) (time.Duration, error) {
 	status, err := m.readStatus(ctx, tenant)
 	if err != nil {
 		return 0, err
@@ -98,8 +98,8 @@ func (m *Alertmanager) readHold(ctx context.Context, tenant string) (time.Durati
 	if config.Route == nil {
 		return 0, errors.New("its configuration has no route")
 	}
-	wait := min(config.Route.longestWait(), maxHold)
-	return max(wait+holdMargin, defaultHold), nil
+	wait := min(config.Route.longestWait(), MaxHold)
+	return max(wait+HoldMargin, DefaultHold), nil
 }
 
 type alertmanagerStatus struct {
@@ -107,7 +107,7 @@ type alertmanagerStatus struct {
 	Uptime string // when it started
 }
 
-func (m *Alertmanager) readStatus(ctx context.Context, tenant string) (status alertmanagerStatus, err error) {
+func (m *Client) readStatus(ctx context.Context, tenant string) (status alertmanagerStatus, err error) {
 	response, err := m.call(ctx, tenant, http.MethodGet, url.URL{Path: "status"}, nil)
 	if err != nil {
 		return status, err
@@ -118,26 +118,4 @@ func (m *Alertmanager) readStatus(ctx context.Context, tenant string) (status al
 	}
 	err = json.NewDecoder(io.LimitReader(response.Body, maxStatusBytes)).Decode(&status)
 	return status, err
-}
-
-// needsLongHold reports whether an Alertmanager has yet to have some ended alert for much longer, were it held in full.
-func (o *outbox) needsLongHold(to int, now time.Time) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for _, a := range o.alerts {
-		r := o.receipts[to][a.episode()]
-		if a.ResolvedAt == 0 || a.hold() <= defaultHold || r != nil && r.resolved {
-			continue
-		}
-		if r == nil && a.ToldAt == 0 || r.since(a).Add(a.hold()).Sub(now) > holdMargin {
-			return true
-		}
-	}
-	return false
-}
-
-func (o *outbox) limitHolds(to int, longest time.Duration) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.longestHolds[to] = longest
 }
