@@ -1,11 +1,14 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"net"
 	"slices"
+	"time"
 
 	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
 )
 
 const (
@@ -46,12 +49,30 @@ func (p *decision) nameCrews() {
 		}
 	}
 	for _, ingesters := range zones {
-		p.quickestFirst(ingesters)
-		catalog.RankFlushers(ingesters)
-		for _, m := range ingesters[:min(p.crewSize(ingesters), len(ingesters))] {
+		for _, m := range chooseCrew(ingesters, p.crewSize(ingesters), p.expectedFlushTimes(ingesters)) {
 			p.byID[m.Node].Flusher = true
 		}
 	}
+}
+
+// chooseCrew returns the quickest of the ingesters that rank first. Flushers on one host share its cores, which may
+// cost them more than to be slow does. So a host gets a second only if no node on a host without one should be quicker.
+func chooseCrew(ingesters []catalog.Member, size int, expected map[commit.NodeID]time.Duration) (crew []catalog.Member) {
+	slices.SortStableFunc(ingesters, func(a, b catalog.Member) int { return cmp.Compare(expected[a.Node], expected[b.Node]) })
+	catalog.RankFlushers(ingesters)
+	hasFlusher := map[string]bool{}
+	for len(crew) < size && len(ingesters) > 0 {
+		next := 0
+		if hasFlusher[hostOf(ingesters[0])] {
+			next = max(0, slices.IndexFunc(ingesters, func(m catalog.Member) bool {
+				return !hasFlusher[hostOf(m)] && expected[m.Node] < expected[ingesters[0].Node]
+			}))
+		}
+		hasFlusher[hostOf(ingesters[next])] = true
+		crew = append(crew, ingesters[next])
+		ingesters = slices.Delete(ingesters, next, next+1)
+	}
+	return crew
 }
 
 // crewSize is CrewSize for the ingesters of one zone.

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -18,12 +17,12 @@ const (
 	wakesPerFlush = 8
 )
 
-// quickestFirst orders a zone's ingesters by how long their flushes should take. See journal/quick-flushers.md.
+// expectedFlushTimes returns how long the flushes of a zone's ingesters should take. See journal/quick-flushers.md.
 //
 // A flusher is judged by its own pace, and keeps its place until it has one. Any other node is hoped to be as quick as the better
 // flushers of the cluster, unless its host has lately done worse. So a slow flusher is replaced, and is not tried again for a while.
-// When all are slow, none is. While no flush of the zone has been measured, the order stays as it is.
-func (p *decision) quickestFirst(ingesters []catalog.Member) {
+// When all are slow, none is. While no flush of the zone has been measured, all are zero.
+func (p *decision) expectedFlushTimes(ingesters []catalog.Member) map[commit.NodeID]time.Duration {
 	var bytes int64
 	worstOn := map[string]time.Duration{}
 	for _, m := range ingesters {
@@ -34,19 +33,23 @@ func (p *decision) quickestFirst(ingesters []catalog.Member) {
 		}
 	}
 	if !slices.ContainsFunc(ingesters, func(m catalog.Member) bool { return p.byID[m.Node].FlushTime > 0 }) {
-		return
+		return nil
 	}
 	hoped := p.hopedFlushTime(ingesters[0].Zone, bytes)
 	expected := map[commit.NodeID]time.Duration{}
 	for _, m := range ingesters {
 		n := p.byID[m.Node]
-		expected[m.Node] = n.FlushTime
-		if !p.flushes(n) {
+		switch {
+		case !p.flushes(n):
 			took := max(hoped, worstOn[hostOf(m)])
 			expected[m.Node] = took + took/quickerBy + leastGain + wakesPerFlush*n.Lateness
+		case n.Slow(): // its pace may be from before that
+			expected[m.Node] = max(n.FlushTime, hoped+wakesPerFlush*n.Lateness)
+		default:
+			expected[m.Node] = n.FlushTime
 		}
 	}
-	slices.SortStableFunc(ingesters, func(a, b catalog.Member) int { return cmp.Compare(expected[a.Node], expected[b.Node]) })
+	return expected
 }
 
 // hopedFlushTime returns what an untried node of a zone may take to flush some bytes. Flushers of other zones

@@ -106,3 +106,42 @@ func TestAZoneThatIsFarFromTheBucketTriesOnlyAFewOfItsHosts(t *testing.T) {
 	_, appointed := f.run(300)
 	require.Less(t, appointed, 8)
 }
+
+func TestAHostGetsASecondFlusherOnlyIfThatIsQuickerThanOneOnASlowHost(t *testing.T) {
+	const alone = 185 * time.Millisecond
+	for name, c := range map[string]struct {
+		shared, lateness time.Duration
+		hosts            int
+	}{
+		"sharing costs much":    {2 * alone, 2 * tolerable, 3},
+		"sharing costs nothing": {alone, 2 * tolerable, 2},
+		"the others are late":   {2 * alone, 10 * tolerable, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newPacedFleet(6, 3)
+			hosts, _ := f.run(20)
+			run := func(lateness time.Duration, seconds int) (appointed int) {
+				for i := 4; i < 12; i++ {
+					f.Nodes[i].Lateness, f.takes[i/2] = lateness, alone+wakesPerFlush*c.lateness
+				}
+				for range seconds {
+					for host := range 2 {
+						if f.takes[host] = alone; slices.Contains(hosts[slices.Index(hosts, host)+1:], host) {
+							f.takes[host] = c.shared
+						}
+					}
+					var more int
+					hosts, more = f.run(1)
+					appointed += more
+				}
+				return appointed
+			}
+			run(c.lateness, 20)
+			require.Len(t, slices.Compact(slices.Clone(hosts[:3])), c.hosts)
+			require.Zero(t, run(c.lateness, 200))
+
+			run(Stalled, 1)
+			require.Less(t, slices.Max(hosts[:3]), 2, "whatever its last pace was, a flusher that has stalled is relieved at once")
+		})
+	}
+}
