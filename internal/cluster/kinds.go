@@ -16,7 +16,7 @@ type kinds struct {
 // request to the bucket, so they have at least as long as a ping.
 func newKinds(d *health.Detector) kinds {
 	return kinds{
-		scan:    d.Kind("scan", 2*signAfter),
+		scan:    d.Kind("scan", 2*signAfter).Sparing(),
 		forward: d.Kind("forward", ingest.ReceiptAfter+health.SuspectAfter),
 		read:    d.Kind("read", 2*health.SuspectAfter),
 		proof:   d.Kind("proof", heartbeatEvery/2),

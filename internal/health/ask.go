@@ -53,6 +53,10 @@ func Ask[T any](ctx context.Context, kind *Kind, destinations []commit.Writer, t
 			a.overdue(ctx)
 		case at := <-a.ended:
 			a.running = slices.DeleteFunc(a.running, func(other *attempt[T]) bool { return other == at })
+			if at.err != nil && at.calledOff.Load() {
+				a.takeBack(ctx, at)
+				continue
+			}
 			if at.err == nil || !refusal.Of(at.err).Retryable() {
 				a.answered(at)
 				return at.value, at.err
@@ -67,8 +71,11 @@ func Ask[T any](ctx context.Context, kind *Kind, destinations []commit.Writer, t
 // the attempt is not late, however long it takes, unless it gets Stuck. ctx is the one that was given to try.
 func Working(ctx context.Context) {
 	if p, ok := ctx.Value(progressKey{}).(*progress); ok {
-		p.since.CompareAndSwap(nil, new(time.Now()))
+		first := p.since.CompareAndSwap(nil, new(time.Now()))
 		p.working.Store(true)
+		if callOff := p.callOffHedge.Load(); first && callOff != nil {
+			(*callOff)()
+		}
 	}
 }
 
@@ -83,6 +90,8 @@ func Stuck(ctx context.Context) {
 type progress struct {
 	since   atomic.Pointer[time.Time] // when it began to work
 	working atomic.Bool
+
+	callOffHedge atomic.Pointer[func()]
 }
 
 type progressKey struct{}
@@ -108,6 +117,8 @@ type attempt[T any] struct {
 	state    State
 	cost     cost
 	progress progress
+	// calledOff means that it was a hedge, and has turned out needless.
+	calledOff atomic.Bool
 
 	value T
 	err   error
@@ -193,7 +204,36 @@ func (a *asking[T]) overdue(ctx context.Context) {
 	case a.detector.starved() && time.Since(a.began) < DeadAfter: // after that, it may be stuck
 	default:
 		a.detector.Recheck(a.newest.peer.Writer)
-		a.hedge(ctx, Late)
+		a.hedgeLate(ctx)
+	}
+}
+
+// hedgeLate hedges the newest attempt, which is late. See Kind.Sparing.
+func (a *asking[T]) hedgeLate(ctx context.Context) {
+	late := a.newest
+	ctx, cancel := context.WithCancel(ctx) // it ends with Ask's at the latest
+	a.hedge(ctx, Late)
+	hedge := a.newest
+	if hedge == late {
+		cancel()
+		return
+	}
+	late.progress.callOffHedge.Store(new(func() {
+		if a.sparing && !hedge.progress.working.Load() {
+			hedge.calledOff.Store(true)
+			cancel()
+		}
+	}))
+}
+
+// takeBack forgets an attempt that was called off, so that its destination is still the next to ask.
+func (a *asking[T]) takeBack(ctx context.Context, at *attempt[T]) {
+	a.left = slices.Insert(a.left, 0, at.peer.Writer)
+	if len(a.running) > 0 {
+		a.newest = a.running[len(a.running)-1]
+	} else if p := a.best(); p != nil && ctx.Err() == nil { // the one that was working has failed meanwhile
+		a.Count(Failed)
+		a.start(ctx, p, free)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"pail/internal/base/hedge"
 	"pail/internal/base/refusal"
+	"pail/internal/base/round"
 	"pail/internal/store/commit"
 )
 
@@ -207,4 +208,58 @@ func TestAStarvedNodeNeitherHedgesNorPingsForCallsThatAreMerelySlow(t *testing.T
 		assert.Equal(t, 3, answered)
 		assert.Less(t, time.Since(began), 2*longestPingGap, "a peer that hangs is still bypassed")
 	})
+}
+
+func TestAHedgeIsCalledOffIfTheLateAttemptIsTheFirstToBeWorking(t *testing.T) {
+	const signs, takes = 10 * time.Millisecond, 100 * time.Millisecond
+	sleep := func(ctx context.Context, d time.Duration) error {
+		if !round.Sleep(ctx, d) {
+			time.Sleep(time.Millisecond)
+		}
+		return context.Cause(ctx)
+	}
+	for name, c := range map[string]struct {
+		firstSigns time.Duration
+		then       func(context.Context) error
+		answerer   commit.NodeID
+		hedges     int64
+		calledOff  int64
+	}{
+		"and answers":       {soonest + signs/2, func(ctx context.Context) error { return sleep(ctx, 2*takes) }, 2, 1, 1},
+		"but not otherwise": {soonest + 2*signs, func(ctx context.Context) error { return sleep(ctx, 2*takes) }, 3, 1, 0},
+		"and fails at once": {soonest + signs/2, func(context.Context) error { return errors.New("behind") }, 3, 2, 1},
+		"and fails later": {soonest + signs/2, func(ctx context.Context) error {
+			return errors.Join(sleep(ctx, takes), errors.New("behind"))
+		}, 3, 2, 1},
+		"and gets stuck": {soonest + signs/2, func(ctx context.Context) error {
+			Stuck(ctx)
+			return sleep(ctx, time.Minute)
+		}, 3, 2, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(t *testing.T, n *network) {
+				var hedges, calledOff atomic.Int64
+				try := func(ctx context.Context, to commit.Writer) (commit.NodeID, error) {
+					if to.Node == 2 {
+						time.Sleep(c.firstSigns)
+						Working(ctx)
+						return to.Node, c.then(ctx)
+					}
+					hedges.Add(1)
+					if err := sleep(ctx, signs); err != nil {
+						calledOff.Add(1)
+						return 0, err
+					}
+					Working(ctx)
+					return to.Node, sleep(ctx, takes)
+				}
+				answerer, err := Ask(n.ctx, n.Kind("test", soonest).Sparing(), []commit.Writer{node(2), node(3)}, try)
+				require.NoError(t, err)
+				require.Equal(t, c.answerer, answerer)
+				require.Equal(t, c.hedges, hedges.Load())
+				require.Equal(t, c.calledOff, calledOff.Load())
+				time.Sleep(time.Second)
+			})
+		})
+	}
 }

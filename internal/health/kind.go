@@ -27,6 +27,7 @@ type Kind struct {
 	detector *Detector
 	soonest  time.Duration
 	worst    State // in which a destination is still worth asking
+	sparing  bool
 	counts   [reasons]prometheus.Counter
 }
 
@@ -50,6 +51,13 @@ func (d *Detector) Kind(name string, soonest time.Duration) *Kind {
 // OnlyAlive makes Ask give up rather than wait for a suspect, for callers that have another way. It returns k.
 func (k *Kind) OnlyAlive() *Kind {
 	k.worst = Alive
+	return k
+}
+
+// Sparing makes Ask call off the hedge of an attempt that was only late to say that it is Working, unless the hedge has said so first.
+// Some are always late, so a share of all long work would be done twice, however full the destinations are. It returns k.
+func (k *Kind) Sparing() *Kind {
+	k.sparing = true
 	return k
 }
 
