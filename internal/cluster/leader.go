@@ -173,9 +173,10 @@ func (c *Cluster) lead(roster *catalog.Roster, why string) {
 
 // facts returns what placement goes by, with a checkpoint or a candidate.
 func (c *Cluster) facts(roster *catalog.Roster, cp *catalog.Checkpoint) placement.Facts {
+	nodes := c.followers.running(roster, c.Self, c.Health)
 	return placement.Facts{
-		Roster: roster, Checkpoint: cp, Nodes: c.followers.running(roster, c.Self, c.Health),
-		Now: time.Now(), Phase: c.standing.phase(),
+		Roster: roster, Checkpoint: cp, Nodes: nodes,
+		Now: time.Now(), Phase: c.standing.phase(), Surging: c.standing.surges(nodes),
 	}
 }
 

@@ -21,6 +21,7 @@ type standing struct {
 	told  uint64
 	// shifts are those that this node has made as the leader.
 	shifts placement.Shifts
+	surge  placement.Surge
 	signs  round.Broadcast
 }
 
@@ -120,4 +121,10 @@ func (s *standing) phase() placement.Phase {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.shifts.Phase(time.Now())
+}
+
+func (s *standing) surges(nodes []placement.Node) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.surge.Lasts(nodes, time.Now(), heartbeatEvery)
 }

@@ -268,6 +268,9 @@ func (b *balance) gain(from, to *node, kind signal.Kind, weight float64) float64
 		isNew := to.strain(kind) < mean/2 // and no replacement
 		outOfBounds = isNew || outOfBounds && from.weakness() > to.weakness()
 	}
+	if b.Surging && from.weakness() <= to.weakness() && to.owned(kind) > 0 { // it may only seem to have less
+		return 0
+	}
 	margin := from.strain(kind) - to.strain(kind) - weight/from.power - weight/to.power
 	if !outOfBounds || weight < b.trifle || margin < mean*b.slack {
 		return 0

@@ -70,6 +70,8 @@ type Facts struct {
 	Nodes []Node
 	Now   time.Time
 	Phase Phase
+	// Surging is what Surge.Lasts says.
+	Surging bool
 }
 
 // Next returns the roster that should follow, with the same version.
