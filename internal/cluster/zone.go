@@ -81,16 +81,22 @@ func (z zone) crewOf(roster *catalog.Roster) ingest.Crew {
 		return ingest.Crew{Ranking: []commit.Writer{z.Self.Writer}, Size: 1}
 	}
 	ingesters := slices.DeleteFunc(slices.Clone(roster.With(z.Self)), func(m catalog.Member) bool { return !z.neighbour(m) })
+	return crewAmong(ingesters)
+}
+
+// crewAmong ranks the spares so that the first are on the hosts with fewest flushers, since they take what those cannot.
+func crewAmong(ingesters []catalog.Member) ingest.Crew {
+	slices.SortStableFunc(ingesters, catalog.FitFirst)
 	catalog.RankFlushers(ingesters)
-	var flushers, spares []commit.Writer
-	for _, m := range ingesters {
-		if m.Flusher {
-			flushers = append(flushers, m.Writer)
-		} else {
-			spares = append(spares, m.Writer)
-		}
+	flushers := slices.DeleteFunc(slices.Clone(ingesters), func(m catalog.Member) bool { return !m.Flusher })
+	spares := slices.DeleteFunc(ingesters, func(m catalog.Member) bool { return m.Flusher })
+	slices.SortStableFunc(spares, catalog.FitFirst)
+	catalog.RankFlushers(spares, flushers...)
+	crew := ingest.Crew{Size: max(len(flushers), 1)}
+	for _, m := range slices.Concat(flushers, spares) {
+		crew.Ranking = append(crew.Ranking, m.Writer)
 	}
-	return ingest.Crew{Ranking: slices.Concat(flushers, spares), Size: max(len(flushers), 1)}
+	return crew
 }
 
 func (z zone) Hand(ctx context.Context, to commit.Writer, rows segment.Slice, terms ingest.Terms, received ingest.Receipt) (ingest.Outcome, error) {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"pail/internal/health"
 	"pail/internal/store/catalog"
-	"pail/internal/store/commit"
 )
 
 const (
@@ -49,30 +49,30 @@ func (p *decision) nameCrews() {
 		}
 	}
 	for _, ingesters := range zones {
-		for _, m := range chooseCrew(ingesters, p.crewSize(ingesters), p.expectedFlushTimes(ingesters)) {
+		p.rankForCrew(ingesters)
+		for _, m := range ingesters[:min(p.crewSize(ingesters), len(ingesters))] {
 			p.byID[m.Node].Flusher = true
 		}
 	}
 }
 
-// chooseCrew returns the quickest of the ingesters that rank first. Flushers on one host share its cores, which may
-// cost them more than to be slow does. So a host gets a second only if no node on a host without one should be quicker.
-func chooseCrew(ingesters []catalog.Member, size int, expected map[commit.NodeID]time.Duration) (crew []catalog.Member) {
-	slices.SortStableFunc(ingesters, func(a, b catalog.Member) int { return cmp.Compare(expected[a.Node], expected[b.Node]) })
-	catalog.RankFlushers(ingesters)
-	hasFlusher := map[string]bool{}
-	for len(crew) < size && len(ingesters) > 0 {
-		next := 0
-		if hasFlusher[hostOf(ingesters[0])] {
-			next = max(0, slices.IndexFunc(ingesters, func(m catalog.Member) bool {
-				return !hasFlusher[hostOf(m)] && expected[m.Node] < expected[ingesters[0].Node]
-			}))
-		}
-		hasFlusher[hostOf(ingesters[next])] = true
-		crew = append(crew, ingesters[next])
-		ingesters = slices.Delete(ingesters, next, next+1)
+// rankForCrew orders a zone's ingesters. A fit host gets a second flusher unless a first on a slow host should be quicker. It gets a third only
+// if the slow ones are of no use: senders would take them for suspect, or their hosts' flushes have taken several times as long as the quickest.
+func (p *decision) rankForCrew(ingesters []catalog.Member) {
+	expected := p.expectedFlushTimes(ingesters)
+	slices.SortStableFunc(ingesters, func(a, b catalog.Member) int {
+		return cmp.Or(cmp.Compare(expected[a.Node], expected[b.Node]), catalog.FitFirst(a, b))
+	})
+	var quickest time.Duration
+	for _, m := range ingesters {
+		quickest = cmp.Or(quickest, expected[m.Node]) // a new flusher's is zero
 	}
-	return crew
+	useless := func(m catalog.Member) bool {
+		late := p.byID[m.Node].Lateness
+		return m.Slow() && (late >= health.SuspectAfter || expected[m.Node]-wakesPerFlush*late > SlowerBy*quickest)
+	}
+	catalog.RankFlushers(ingesters)
+	slices.SortStableFunc(ingesters, func(a, b catalog.Member) int { return falseFirst(useless(a), useless(b)) })
 }
 
 // crewSize is CrewSize for the ingesters of one zone.

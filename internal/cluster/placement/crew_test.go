@@ -62,3 +62,16 @@ func TestALargeCrewGivesUpTheMemberThatABurstAdded(t *testing.T) {
 		require.Equal(t, step.want, size)
 	}
 }
+
+func TestTheOnlyFitHostGetsAThirdFlusherOnlyIfAllOthersAreStarved(t *testing.T) {
+	for lateness, want := range map[time.Duration][]int{10 * tolerable: {1, 2, 5}, time.Second: {1, 2, 3}} {
+		f := zoneOfIngesters(7)
+		for i, addr := range []string{"a:1", "a:2", "a:3", "a:4", "b:1", "b:2", "c:1"} {
+			f.Nodes[i].Addr, f.Nodes[i].Intake = addr, 0.4*bytesPerFlusher
+			if i >= 4 {
+				f.Nodes[i].Lateness = lateness
+			}
+		}
+		require.Equal(t, want, f.after(time.Second, func(m catalog.Member) bool { return m.Flusher }))
+	}
+}

@@ -145,3 +145,21 @@ func TestAHostGetsASecondFlusherOnlyIfThatIsQuickerThanOneOnASlowHost(t *testing
 		})
 	}
 }
+
+func TestTheOnlyFitHostGetsTheWholeCrewIfTheOthersFlushesProveFarSlower(t *testing.T) {
+	for takes, want := range map[time.Duration][]int{400 * time.Millisecond: {0, 0, 1}, 2 * time.Second: {0, 0, 0}} {
+		f := newPacedFleet(4, 3)
+		for i := range 8 { // two hosts of four
+			f.Nodes[i].Addr = fmt.Sprintf("host%d:%d", i/4, i)
+			if i >= 4 {
+				f.Nodes[i].Lateness, f.takes[i/2] = 2*tolerable, takes
+			}
+		}
+		f.run(30)
+		var hosts []int
+		for _, id := range f.after(time.Second, func(m catalog.Member) bool { return m.Flusher })[:3] {
+			hosts = append(hosts, (id-1)/4)
+		}
+		require.Equal(t, want, hosts)
+	}
+}

@@ -62,17 +62,19 @@ func (m Member) Slow() bool { return m.SlowSince != 0 }
 // FitFirst orders the members that are slow after the others.
 func FitFirst(a, b Member) int { return cmp.Compare(min(a.SlowSince, 1), min(b.SlowSince, 1)) }
 
-// RankFlushers orders some ingesters by their claim to flush, and equals as they were. Those on
-// one host share its link, so the fit ones of every host have one place before any host has a second.
-func RankFlushers(ingesters []Member) {
-	slices.SortStableFunc(ingesters, FitFirst)
+// RankFlushers orders some ingesters by their claim to flush beside a crew, and equals as they were. Those on one host share its link
+// and its cores, so every host has one place before any has a second. A slow node counts as one place later.
+func RankFlushers(ingesters []Member, crew ...Member) {
 	onHost, place := map[string]int{}, map[commit.NodeID]int{}
-	for _, m := range ingesters {
+	for _, m := range slices.Concat(crew, slices.SortedStableFunc(slices.Values(ingesters), FitFirst)) {
 		host, _, _ := net.SplitHostPort(m.Addr)
 		place[m.Node] = onHost[host]
+		if m.Slow() {
+			place[m.Node]++
+		}
 		onHost[host]++
 	}
-	slices.SortStableFunc(ingesters, func(a, b Member) int { return cmp.Or(FitFirst(a, b), cmp.Compare(place[a.Node], place[b.Node])) })
+	slices.SortStableFunc(ingesters, func(a, b Member) int { return cmp.Compare(place[a.Node], place[b.Node]) })
 }
 
 // Absence is a node that has died, left or been cut off.
