@@ -143,5 +143,5 @@ Now it is flushed from the bucket until it has caught up. `TestAFlushDoesNotWait
 
 1. A read on trial can wait for seconds at a full shard, prove long, and only then be refused. One that comes back to the door after its 3 s now goes on, and no refusal in 128 runs took over 3.2 s.
    I first guessed that trials were given too late, and gave none after 1.5 s. Refusals then still took up to 5.2 s.
-2. **The other is not mended.** In 7 of 96 runs, a read that was due 35 s after the excess had ended took over 5 s, against 2 of 48 at abc48587. In those runs the nodes answered 140 a second while clients still waited, where they can do 190.
-   Probably the doors let in too little.
+2. In 7 of 96 runs, a read that was due 35 s after the excess had ended took over 5 s, against 2 of 48 at abc48587. In those runs the nodes answered 140 a second while clients still waited, where they can do 190.
+   We guessed that the doors let in too little. [It was needless hedges, and moves on stale reports](full-nodes.md).

@@ -216,7 +216,7 @@ It took 130 core-hours, of which 25 passed before it was given back, and had cb5
 
 - **After the lost third, the rules' p99 was 5.5 s at worst and under 1 s after 30 s,** where the run before had given them up. What remained was the writes, which were slowest after the others had come back.
   They were one zone's, whose flushers then shared two machines, as they do when most hosts count as slow. A flusher takes about 1.5 cores. The three worst calm windows had the same, and over the calm such zones took 460 ms on average against 284.
-  The two earlier runs had such windows too, at no cost. So on slow hosts, a second flusher on a fit machine may be worse than a first on one that is slightly slow. That was not tried.
+  The two earlier runs had such windows too, at no cost. So on slow hosts, a second flusher on a fit machine may be worse than a first on one that is slightly slow. [The leader now weighs the two](quick-flushers.md#several-flushers-on-one-host).
 - **No tail loaded for 25 s after the replacement.** One of the stand-in's 24 servers lost half of its time to its host, and every tail needs some segment from each. Hedges, and nodes that read past their late readers, then gave it 14,000 connections.
   So Pail still adds load to a part of the store that is slow. Its windows go by all reads together, of which 96% were quick.
 - **Waiting scans took 18% of the query nodes' CPU meanwhile.** A thousand on each node looked five times a second for what was missing, under the lock that commits need. They now wait for their turn, which lasts 200 ms at most. That has not run on the fleet.
