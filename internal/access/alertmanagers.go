@@ -91,7 +91,7 @@ func (p *Policy) Suspended() []string {
 
 // Alertmanagers returns those that were set for a tenant, as far as the node knows.
 func (g *Guard) Alertmanagers(tenant string) Alertmanagers {
-	return g.view.Load().Policy.Alertmanagers[tenant]
+	return g.view.Load().Alertmanagers[tenant]
 }
 
 // Current reports whether the node's copy has every change that a command has finished. It may wait a moment for a read that is due.
