@@ -30,6 +30,9 @@ func (o *oldestScan) age() time.Duration {
 	return time.Since(o.began)
 }
 
+// Spare makes a read that has many rounds count as one scan. It must be called every second.
+func (c *Cluster) Spare(began time.Time) { c.oldestScan.running(began) }
+
 // LongestScan returns for how long the oldest scan has been running, on the nodes whose heartbeats come to this one.
 func (c *Cluster) LongestScan() (longest time.Duration) {
 	c.followers.mu.Lock()

@@ -92,6 +92,9 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) ([]byte, error) {
 			if !req.Streams {
 				return nil, overtaken
 			}
+			if req.Holder != nil {
+				req.Holder.Store(nil)
+			}
 			passed = append(passed, answer.from) // the snapshot is held by whichever replica answered the first scan
 		case err == nil && answer.Outcome == calls.Scanned_NOT_QUICK:
 			return nil, sched.ErrNotQuick
@@ -103,6 +106,9 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) ([]byte, error) {
 		case errors.Is(err, health.ErrUnreachable):
 			passed = append(passed, nodes...)
 		default:
+			if err == nil && req.Holder != nil {
+				req.Holder.Store(new(answer.from))
+			}
 			return answer.reply, err
 		}
 	}
@@ -126,6 +132,11 @@ func (c *Cluster) replicas(req shard.Request, tried func(commit.NodeID) bool) []
 	nodes := slices.DeleteFunc(c.balancer.order(shardID{req.Kind, s.Keys.Lo}, serving, req.Keys, near), useless)
 	if req.Hold > 0 { // so that every round goes to the replica that holds its snapshot
 		slices.SortFunc(nodes, func(a, b commit.Writer) int { return cmp.Compare(a.Node, b.Node) })
+	}
+	if req.Holder != nil {
+		if holder := req.Holder.Load(); holder != nil && !useless(*holder) { // even if the shard has moved
+			nodes = slices.Insert(slices.DeleteFunc(nodes, func(w commit.Writer) bool { return w.Node == holder.Node }), 0, *holder)
+		}
 	}
 	if len(nodes) > 0 {
 		return nodes

@@ -2,13 +2,19 @@ package shard
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"pail/internal/base/wire"
+	"pail/internal/store/commit"
 )
 
 // A query may scan in several rounds, and a flush between two of them overtakes it. If its first round is slow, that happens at every start.
 // So it may ask for its snapshot to be held: the version then stays pinned for a while, as if a scan were still running, and later scans join that one.
+// Each of those makes the while begin anew.
+
+// Holder is the node that holds a snapshot of one shard, once that is known.
+type Holder = atomic.Pointer[commit.Writer]
 
 // holdKey is a tenant and a snapshot.
 type holdKey string
@@ -27,7 +33,7 @@ func (s *Server) coverOrJoin(ctx context.Context, req Request) (*replica, *versi
 	}
 	key := holdKeyOf(req)
 	r := s.hold(req.Kind, req.Keys)
-	if v, visible := r.join(key); v != nil {
+	if v, visible := r.join(key, req.Hold); v != nil {
 		return r, v, visible, nil
 	}
 	r, v, visible, err := s.cover(ctx, req)
@@ -37,14 +43,22 @@ func (s *Server) coverOrJoin(ctx context.Context, req Request) (*replica, *versi
 	return r, v, visible, err
 }
 
-// join pins the version that is held under a key, if there is one that has not had to give way.
-func (r *replica) join(key holdKey) (*version, *refSet) {
+// holding is a snapshot that a version holds.
+type holding struct {
+	visible *refSet // the commits that are inside it
+	until   *time.Timer
+}
+
+// join pins the version that is held under a key, if there is one that has not had to give way, and renews the hold.
+func (r *replica) join(key holdKey, hold time.Duration) (*version, *refSet) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, v := range r.versions {
-		if visible := v.held[key]; visible != nil && v.life.Err() == nil {
+		if h := v.held[key]; h != nil && v.life.Err() == nil {
 			v.pins++
-			return v, visible
+			h.until.Reset(hold)
+			r.scanned = time.Now()
+			return v, h.visible
 		}
 	}
 	return nil, nil
@@ -54,16 +68,20 @@ func (r *replica) join(key holdKey) (*version, *refSet) {
 func (r *replica) keep(key holdKey, v *version, visible *refSet, hold time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if v.held == nil {
-		v.held = map[holdKey]*refSet{}
+	if v.held[key] != nil { // another scan of the same round was first
+		return
 	}
-	v.held[key] = visible
+	if v.held == nil {
+		v.held = map[holdKey]*holding{}
+	}
+	held, cancel := context.WithCancel(v.life)
+	h := &holding{visible, time.AfterFunc(hold, cancel)}
+	v.held[key] = h
 	v.pins++
-	held, cancel := context.WithTimeout(v.life, hold)
 	context.AfterFunc(held, func() {
-		cancel()
 		r.mu.Lock()
 		defer r.mu.Unlock()
+		h.until.Stop()
 		delete(v.held, key)
 		v.pins--
 	})

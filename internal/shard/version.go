@@ -24,8 +24,8 @@ type version struct {
 	holes     segment.Holes    // in the blocks
 	pins      int              // the scans that use it
 	replaced  time.Time        // when it ceased to be the current one
-	// held has the commits that are inside each snapshot which it holds.
-	held map[holdKey]*refSet
+	// held has the snapshots that it holds.
+	held map[holdKey]*holding
 	// beside has the blocks of the keys beside these that may have rows from before format 3.
 	beside func() []*catalog.Block
 	hidden sync.Map // the []signal.Hidden of each tenant that has deletions, and has been scanned

@@ -41,6 +41,9 @@ type Query struct {
 	Payer string
 	// Streams means that the query sends its answer between its scans, and so cannot start again. The shards are asked to hold its snapshot.
 	Streams bool
+	// Lasts is nil unless a query that Streams may take any time, of which only each round of scans is limited.
+	// It is then the keys that it needs after its first round, whose shards hold the snapshot for as long.
+	Lasts *keys.Range
 	// Uncached is View's.
 	Uncached bool
 	// Asked is nil unless the query is a client's.
