@@ -44,6 +44,8 @@ type Config struct {
 	// undisturbed runs of docs/performance.md, a rule's p99 was 279 and 272 ms, against 14 and 13. Turn it on to decide something
 	// from the absence of another client's data. See journal/alert-state.md for what such a read costs.
 	Strong bool
+	// Tokens are those of other clients' writes, from the header X-Commit-Token. Every read sees these writes.
+	Tokens []string
 	// RetryFor is how long after a call's first failure it still retries. The default is a minute.
 	RetryFor time.Duration
 	// HTTP may be nil. One that speaks HTTP/2 should set SendPingTimeout, or behind a balancer every retry goes to a node that hangs.
@@ -107,13 +109,19 @@ func refusalOf(reply *http.Response, body []byte) *Error {
 	return e
 }
 
+// final is the error of a call that must not be made again.
+type final struct{ error }
+
+func (f final) Unwrap() error { return f.error }
+
 // retryable reports whether a request may yet succeed, and the least time to wait for that.
 func retryable(err error) (wait time.Duration, ok bool) {
 	if e, refused := errors.AsType[*Error](err); refused {
 		return e.retryAfter, e.Status == http.StatusTooManyRequests || e.Status >= http.StatusBadGateway && e.Status <= http.StatusGatewayTimeout
 	}
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return 0, !untrusted && !errors.Is(err, http.ErrSchemeMismatch)
+	_, isFinal := errors.AsType[final](err)
+	return 0, !untrusted && !isFinal && !errors.Is(err, http.ErrSchemeMismatch)
 }
 
 // retry calls try with one node after another. It pauses when a node asks it to, and when all have failed.
@@ -171,6 +179,8 @@ type request struct {
 	timeout      time.Duration
 	signal       Signal
 	isWrite      bool
+	// stream, unless it is nil, reads a successful reply. Its error ends the call if it is final.
+	stream func(io.Reader) error
 }
 
 // attempt returns the request for one node, which calls moved as its body is sent.
@@ -209,6 +219,9 @@ func (c *Client) do(ctx context.Context, r request) (body []byte, err error) {
 		token := reply.Header.Get("X-Commit-Token")
 		if token != "" {
 			c.tokens[r.signal].add(token)
+		}
+		if r.stream != nil && reply.StatusCode == http.StatusOK {
+			return r.stream(patient{reply.Body, hung, r.timeout})
 		}
 		body, err = io.ReadAll(progress{reply.Body, moved})
 		switch {

@@ -1,6 +1,9 @@
 package client
 
-import "io"
+import (
+	"io"
+	"time"
+)
 
 // progressBytes is the most that is read at once, since some readers return only when they have all that was asked for.
 const progressBytes = 4 << 10
@@ -17,4 +20,17 @@ func (p progress) Read(into []byte) (int, error) {
 		p.moved()
 	}
 	return n, err
+}
+
+// patient runs a timer only while it waits for bytes, since its reader may take any time over those that it has.
+type patient struct {
+	io.Reader
+	hung    *time.Timer
+	timeout time.Duration
+}
+
+func (p patient) Read(into []byte) (int, error) {
+	p.hung.Reset(p.timeout)
+	defer p.hung.Stop()
+	return p.Reader.Read(into)
 }

@@ -24,6 +24,9 @@ func (c *Client) get(ctx context.Context, s Signal, path string, params url.Valu
 
 func (c *Client) readHeader(s Signal) http.Header {
 	h := c.header()
+	for _, token := range c.config.Tokens {
+		h.Add("X-Commit-Token", token)
+	}
 	c.tokens[s].demand(h, c.config.Strong)
 	return h
 }

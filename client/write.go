@@ -17,6 +17,7 @@ import (
 const (
 	jsonType     = "application/json"
 	protobufType = "application/x-protobuf"
+	pushPath     = "/loki/api/v1/push"
 )
 
 // Signal is a kind of row.
@@ -30,6 +31,8 @@ const (
 	signals
 )
 
+func (s Signal) String() string { return [signals]string{"metrics", "logs", "traces"}[s] }
+
 var otlpPaths = [signals]string{"/v1/metrics", "/v1/logs", "/v1/traces"}
 
 // Line is one log line.
@@ -41,9 +44,15 @@ type Line struct {
 
 // write gives each call a key of its own, so that two equal calls are two writes and a retry is none.
 func (c *Client) write(ctx context.Context, s Signal, path, contentType string, body []byte) ([]byte, error) {
+	return c.writeAs(ctx, s, path, contentType, rand.Text(), body)
+}
+
+func (c *Client) writeAs(ctx context.Context, s Signal, path, contentType, key string, body []byte) ([]byte, error) {
 	h := c.header()
 	h.Set("Content-Type", contentType)
-	h.Set("Idempotency-Key", rand.Text())
+	if key != "" {
+		h.Set("Idempotency-Key", key)
+	}
 	return c.do(ctx, request{method: http.MethodPost, path: path, header: h, body: body, timeout: writeTimeout, signal: s, isWrite: true})
 }
 
@@ -82,7 +91,7 @@ func (c *Client) WriteLogs(ctx context.Context, lines ...Line) error {
 	}
 	body, err := json.Marshal(map[string]any{"streams": streams})
 	if err == nil {
-		_, err = c.write(ctx, Logs, "/loki/api/v1/push", jsonType, body)
+		_, err = c.write(ctx, Logs, pushPath, jsonType, body)
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -23,7 +24,7 @@ import (
 
 type importCommand struct {
 	reachFlags
-	Source       string         `arg:"" help:"A block of Prometheus, Thanos or Mimir, a folder of them, or the URL of a remote read endpoint."`
+	Source       string         `arg:"" help:"A file from pail export, or - to read that from standard input. Or a block of Prometheus, Thanos or Mimir, a folder of them, or the URL of a remote read endpoint."`
 	From         dayOrTime      `placeholder:"TIME" help:"Leave out what is before this time, such as 2026-01-02 or 2026-01-02T15:04:05Z. Remote read needs it."`
 	To           dayOrTime      `placeholder:"TIME" help:"Leave out what is after this time."`
 	Match        string         `default:"{__name__=~'.+'}" placeholder:"SELECTOR" help:"Import only these series."`
@@ -51,10 +52,13 @@ func (d dayOrTime) or(otherwise int64) int64 {
 	return d.at.UnixMilli()
 }
 
-func (c *importCommand) Run(ctx context.Context) error {
+func (c *importCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	pail, err := c.dial(client.Config{})
 	if err != nil {
 		return err
+	}
+	if info, err := os.Stat(c.Source); c.Source == "-" || err == nil && !info.IsDir() {
+		return c.importExport(ctx, pail, parsed)
 	}
 	s := history.Selection{From: c.From.or(math.MinInt64), To: c.To.or(math.MaxInt64), Labels: c.Label, ReplicaLabel: c.ReplicaLabel}
 	if s.Matchers, err = parser.NewParser(parser.Options{}).ParseMetricSelector(c.Match); err != nil {
@@ -68,7 +72,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	bar := newProgressBar()
+	bar := newProgressBar("samples")
 	err = history.Import(ctx, pieces, s, pail.WriteRemote, read, bar.update)
 	bar.draw("\n")
 	if bar.Shadowed > 0 {
@@ -119,15 +123,16 @@ func (c *importCommand) pieces(s history.Selection) ([]history.Piece, error) {
 // progressBar keeps to one line on a terminal, and writes a line now and then to a log.
 type progressBar struct {
 	history.Progress
+	rows    string // what they are called
 	often   rate.Sometimes
 	lineEnd string
 }
 
-func newProgressBar() *progressBar {
+func newProgressBar(rows string) *progressBar {
 	if info, err := os.Stderr.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
-		return &progressBar{often: rate.Sometimes{Interval: 200 * time.Millisecond}, lineEnd: "\r"}
+		return &progressBar{rows: rows, often: rate.Sometimes{Interval: 200 * time.Millisecond}, lineEnd: "\r"}
 	}
-	return &progressBar{often: rate.Sometimes{Interval: 10 * time.Second}, lineEnd: "\n"}
+	return &progressBar{rows: rows, often: rate.Sometimes{Interval: 10 * time.Second}, lineEnd: "\n"}
 }
 
 func (b *progressBar) update(p history.Progress) {
@@ -138,6 +143,9 @@ func (b *progressBar) update(p history.Progress) {
 func (b *progressBar) draw(lineEnd string) {
 	const width = 20
 	percent := int(math.Round(b.Part * 100))
-	fmt.Fprintf(os.Stderr, "[%-*s] %3d%%  %s samples, up to %s%s",
-		width, strings.Repeat("#", percent*width/100), percent, humanize.Comma(b.Samples), b.Reached.Format(time.RFC3339), lineEnd)
+	reached := ""
+	if !b.Reached.IsZero() {
+		reached = ", up to " + b.Reached.Format(time.RFC3339)
+	}
+	fmt.Fprintf(os.Stderr, "[%-*s] %3d%%  %s %s%s%s", width, strings.Repeat("#", percent*width/100), percent, humanize.Comma(b.Samples), b.rows, reached, lineEnd)
 }

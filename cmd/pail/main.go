@@ -23,7 +23,8 @@ type commands struct {
 	Logs      logsCommand      `cmd:"" help:"Print or follow the log lines that match a LogQL query."`
 	Trace     traceCommand     `cmd:"" help:"Print a trace."`
 	Traces    tracesCommand    `cmd:"" help:"List the newest traces that match a TraceQL query."`
-	Import    importCommand    `cmd:"" help:"Send a node the metrics of Prometheus's or Thanos's blocks, or of a remote read endpoint. Running it again counts nothing twice."`
+	Export    exportCommand    `cmd:"" help:"Print all the samples, log lines or spans that match a selector, from one snapshot."`
+	Import    importCommand    `cmd:"" help:"Send a node what pail export has printed, or the metrics of Prometheus's or Thanos's blocks, or of a remote read endpoint. Running it again counts nothing twice."`
 	Files     filesCommand     `cmd:"" help:"Print where the live blocks are, for SQL engines."`
 	Doctor    doctorCommand    `cmd:"" help:"Try all that Pail needs of a bucket, measure its delays, and recommend settings. Exits non-zero if Pail cannot run there."`
 	Fsck      fsckCommand      `cmd:"" help:"Check every reference, checksum and row count. Exits non-zero on damage."`

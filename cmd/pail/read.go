@@ -15,6 +15,7 @@ import (
 	"pail/client"
 	"pail/client/render"
 	"pail/internal/base/outgoing"
+	"pail/internal/logs/logql"
 )
 
 // reachFlags is shared by the commands that call a running node.
@@ -27,9 +28,15 @@ type reachFlags struct {
 	CA string `name:"ca" placeholder:"FILE" help:"Trust these PEM certificates instead of the system's."`
 }
 
-// nodeFlags is shared by those that read.
+// tokenFlag is shared by the commands that read.
+type tokenFlag struct {
+	Token []string `help:"See the write whose reply had this X-Commit-Token. Repeatable."`
+}
+
+// nodeFlags is shared by those that print an answer.
 type nodeFlags struct {
 	reachFlags
+	tokenFlag
 	// Strong also shows the writes of the last 10 s for certain. That is a guarantee, whose gain was not measured. It is off
 	// because each read then waits for the bucket. Turn it on to decide something from the absence of data. See
 	// journal/alert-state.md, and client.Config.Strong for the figures.
@@ -38,7 +45,7 @@ type nodeFlags struct {
 }
 
 func (f *nodeFlags) client() (*client.Client, error) {
-	return f.dial(client.Config{Strong: f.Strong, RetryFor: 5 * time.Second})
+	return f.dial(client.Config{Strong: f.Strong, Tokens: f.Token, RetryFor: 5 * time.Second})
 }
 
 // dial returns a client that has the flags' settings besides those of config.
@@ -139,7 +146,7 @@ type logsCommand struct {
 	moment
 	Query string         `arg:"" help:"LogQL, such as '{service_name=\"api\"} |= \"error\"'."`
 	Since model.Duration `default:"1h" help:"How far back to look (${default})."`
-	Limit limit          `default:"100" help:"Print only the last so many lines (${default})."`
+	Limit limit          `default:"100" help:"Print only the last so many lines (${default}). For over 100,000, use pail export."`
 	// Follow shows new lines as they are committed. It is off so that the command ends. Turn it on to watch a service. The gain
 	// was not measured, and no journal entry covers the flag: see docs/client.md.
 	Follow bool `short:"f" help:"Go on printing lines as they come."`
@@ -147,6 +154,9 @@ type logsCommand struct {
 }
 
 func (c *logsCommand) Run(ctx context.Context) error {
+	if c.Limit > logql.MaxEntries {
+		return fmt.Errorf("--limit passes the limit of %d lines a query: pail export --logs has none", logql.MaxEntries)
+	}
 	pail, err := c.client()
 	if err != nil {
 		return err

@@ -1,5 +1,5 @@
 // Package history reads the metrics of another system, from its blocks or by remote read, and sends them on
-// as remote writes. It keeps no state: Pail has one sample for each series and time, however often that is sent.
+// as remote writes. It also sends what another Pail has exported. It keeps no state: Pail counts a row once, however often that is sent.
 package history
 
 import (

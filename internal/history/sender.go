@@ -182,31 +182,37 @@ func (s *sender) flush() {
 }
 
 func (s *sender) send(batch *prompb.WriteRequest) error {
+	samples := 0
+	for _, series := range batch.Timeseries {
+		samples += len(series.Samples) + len(series.Histograms)
+	}
+	return s.outcome.sendRemote(s.ctx, s.write, batch, samples)
+}
+
+func (o *outcome) sendRemote(ctx context.Context, write Write, batch *prompb.WriteRequest, samples int) error {
 	body, err := batch.Marshal()
-	if err == nil {
-		err = s.writePatiently(snappy.Encode(nil, body))
+	if err != nil {
+		return err
+	}
+	body = snappy.Encode(nil, body)
+	return o.store(ctx, samples, func() error { return write(ctx, body) })
+}
+
+// store makes a write of so many rows, and waits out the tenant's rate limit, however low that is. That rows are refused is noted, and is no error.
+func (o *outcome) store(ctx context.Context, rows int, write func() error) error {
+	err := write()
+	for statusOf(err) == http.StatusTooManyRequests && round.Sleep(ctx, time.Second) {
+		err = write()
 	}
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusBadRequest {
-		s.outcome.firstRefusal.CompareAndSwap(nil, refusal)
-		s.outcome.refused.Add(1)
+		o.firstRefusal.CompareAndSwap(nil, refusal)
+		o.refused.Add(1)
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("write to Pail: %w", err)
 	}
-	for _, series := range batch.Timeseries {
-		s.outcome.stored.Add(int64(len(series.Samples) + len(series.Histograms)))
-	}
+	o.stored.Add(int64(rows))
 	return nil
-}
-
-// writePatiently waits out the tenant's rate limit, however low that is.
-func (s *sender) writePatiently(compressed []byte) error {
-	for {
-		err := s.write(s.ctx, compressed)
-		if statusOf(err) != http.StatusTooManyRequests || !round.Sleep(s.ctx, time.Second) {
-			return err
-		}
-	}
 }
 
 func statusOf(err error) int {

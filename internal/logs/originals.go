@@ -4,6 +4,9 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"regexp"
+	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"pail/internal/logs/group"
@@ -91,6 +94,39 @@ func (o *originals) forRow(b *group.Builder) ([]byte, error) {
 	}
 	return apart, err
 }
+
+// AsSent changes the labels of an entry into those from which a push makes the same. A name in another script is stored
+// twice: as metadata, and as its cleaned twin. A push would make the twin again, and so must get the name where it was sent.
+func AsSent(all []pipeline.Label) []pipeline.Label {
+	var remade []pipeline.Label
+	for i, own := range all {
+		if own.Origin != pipeline.Metadata || pipeline.IsASCII(own.Name) {
+			continue
+		}
+		cleaned := string(group.AppendName(nil, []byte(own.Name)))
+		twins := func(origin pipeline.Origin, ending *regexp.Regexp) (found []pipeline.Label) {
+			for _, l := range all {
+				if rest, is := strings.CutPrefix(l.Name, cleaned); is && l.Origin == origin && l.Value == own.Value && ending.MatchString(rest) {
+					found = append(found, l)
+				}
+			}
+			return found
+		}
+		if inStream := twins(pipeline.Stream, keptApart); len(inStream) > 0 {
+			all[i].Origin = pipeline.Stream
+			remade = append(remade, inStream...)
+		} else {
+			remade = append(remade, twins(pipeline.Metadata, besideALabel)...)
+		}
+	}
+	return slices.DeleteFunc(all, func(l pipeline.Label) bool { return slices.Contains(remade, l) })
+}
+
+// What a cleaned name may have gained: from a speller, and from an answer in which a label of the stream has that name.
+var (
+	keptApart    = regexp.MustCompile(`^(_\d+)?$`)
+	besideALabel = regexp.MustCompile(`^(_\d+)?(_extracted)+$`)
+)
 
 // appendReadable is group.AppendName, but keeps the letters and digits of every script.
 func appendReadable(name, key []byte) []byte {

@@ -34,6 +34,7 @@ var routeFamilies = []family{
 	{`GET /api/(traces|traces/{id}|services|services/{service}/operations|operations|dependencies)`,
 		parameters("service=a", nil, "", "service operation tag tags traceID limit lookback")},
 	{`GET /api/v3/(traces|traces/{id}|services|dependencies|trace-summaries)`, parameters("query.service_name=a", nil, "", "query.attributes query.service_name")},
+	{`GET /api/v1/export`, exportInputs},
 	{`GET /api/v1/audit/(changes|queries)`, parameters("", nil, "", "start end limit")},
 	{`POST /api/v1/signin`, parameters("redirect_uri=a", nil, "", "redirect_uri code verifier refresh_token")},
 	{`GET /api/v3/operations`, parameters("service=a", nil, "", "service span_kind")},
@@ -144,6 +145,12 @@ func parameters(plain string, extremes language, inLanguage, others string) func
 			with("many values", name, slices.Repeat([]string{base.Get(name)}, 9000)...)
 		}
 	}
+}
+
+func exportInputs(t *testing.T, pattern string, send func(input)) {
+	parameters("signal=metrics&query=a", promQL, "query", "signal keep_going")(t, pattern, send)
+	parameters("signal=logs&query={}", logQL, "query", "")(t, pattern, send)
+	parameters("signal=traces&query={}", traceQL, "query", "")(t, pattern, send)
 }
 
 // addTimes asks for the last hour, as each protocol spells it.

@@ -26,6 +26,7 @@ import (
 	"pail/internal/api"
 	"pail/internal/base/round"
 	"pail/internal/compact"
+	"pail/internal/export/exporttest"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 )
@@ -210,6 +211,9 @@ func (w walk) questions() (all []question) {
 
 func (q question) answer(r *rig) string {
 	status, reply := r.send(q.method, q.target, q.contentType, q.body)
+	if strings.HasPrefix(q.target, exportPath) && status == http.StatusOK {
+		return fmt.Sprintf("%d %q", status, exporttest.Rows(r, reply))
+	}
 	var decoded any
 	if json.Unmarshal(reply, &decoded) == nil {
 		return fmt.Sprint(status, " ", sortedJSON(decoded))

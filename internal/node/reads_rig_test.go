@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/api"
+	"pail/internal/api/exporter"
 	"pail/internal/cluster/peer"
 	"pail/internal/compact"
 	"pail/internal/node"
@@ -107,13 +109,14 @@ type rig struct {
 	client  *http.Client
 	catalog *catalog.Catalog
 
-	addrs   []string
-	stops   []func()
-	servers []*api.Server
-	routes  []api.Route
-	asked   int
-	tenant  string      // that requests name
-	header  http.Header // that they have besides
+	addrs     []string
+	stops     []func()
+	servers   []*api.Server
+	routes    []api.Route
+	asked     int
+	tenant    string       // that requests name
+	header    http.Header  // that they have besides
+	pageBytes atomic.Int64 // of exports, unless it is zero
 
 	mu     sync.Mutex
 	served map[string]bool // the patterns of the routes that were asked
@@ -169,6 +172,7 @@ func (r *rig) startNode(cfg node.Config) {
 	require.NoError(r, err)
 	routes := n.Routes(r.Context(), registry)
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		request = request.WithContext(exporter.WithPageBytes(request.Context(), int(r.pageBytes.Load())))
 		routes.ServeHTTP(w, request)
 		r.mu.Lock()
 		defer r.mu.Unlock()

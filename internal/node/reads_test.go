@@ -157,6 +157,7 @@ func (d dataset) readAll(r *rig, where string) {
 	d.readLogs(r)
 	d.readMetrics(r)
 	d.readTraces(r)
+	d.readExports(r)
 	d.readRules(r)
 	readRulerAPIs(r)
 	readCluster(r)

@@ -17,6 +17,7 @@ import (
 
 	"pail/internal/api"
 	"pail/internal/api/admin"
+	"pail/internal/api/exporter"
 	"pail/internal/api/httpd"
 	"pail/internal/api/jaeger"
 	"pail/internal/api/loki"
@@ -143,6 +144,7 @@ func (n *Node) API() *api.Server {
 	loki.Register(s)
 	jaeger.Register(s)
 	tempo.Register(s)
+	exporter.Register(s)
 	ruler.Register(s, n.ruler)
 	deleter := &deletion.Deleter{Catalog: n.catalog, Client: n.client, Signals: Signals(n.hasher), Hasher: n.hasher, Sched: n.sched, Random: n.cfg.Random, Read: n.Read, Buffered: n.oldestBuffered}
 	admin.Register(s, deleter.Start(n.life))

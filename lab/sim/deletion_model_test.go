@@ -19,6 +19,7 @@ import (
 
 	"pail/internal/api"
 	"pail/internal/base/keys"
+	"pail/internal/export/exporttest"
 	"pail/internal/node"
 	"pail/internal/signal"
 	"pail/internal/store/block"
@@ -322,10 +323,15 @@ func (m *naiveStore) questions() (all []string) {
 	for _, path := range []string{"search/tags", "v2/search/tags", "search/tag/of1/values", "v2/search/tag/span.of2/values"} {
 		over("/tempo/api/" + path)
 	}
+	for kind := range signal.Kinds {
+		ask(exportPath, "signal="+kind.String(), "query={}")
+	}
 	return all
 }
 
 var timeOfAsking = regexp.MustCompile(`"(min|max)Time":\d+`)
+
+const exportPath = "/api/v1/export"
 
 func answerOf(e check.Exchange, body []byte) string {
 	return fmt.Sprintln(e.Status, timeOfAsking.ReplaceAllString(string(body), ""))
@@ -339,6 +345,9 @@ func (m *naiveStore) answers(h *Host, tenant string) map[string]string {
 	start := func(method string, r check.Request) {
 		awaited[r.Path] = meanwhile(func() string {
 			e, _, body := m.insist(h, tenant, method, r)
+			if strings.HasPrefix(r.Path, exportPath) && e.Status == http.StatusOK { // its lines follow from the tenant's name, and from its blocks
+				body = []byte(strings.Join(exporttest.Rows(m.t, body), "\n"))
+			}
 			return answerOf(e, body)
 		})
 	}

@@ -26,6 +26,13 @@ const (
 
 var resourceSpans = *schema.Traces[0].Of
 
+// WriteOTLP writes a TracesData that Pail has encoded as OTLP's JSON.
+func WriteOTLP(w *api.JSONWriter, tracesData []byte) {
+	w.Raw(`{"resourceSpans":[`)
+	AsOTLP.writeResources(w, new(api.Commas), tracesData)
+	w.Raw("]}")
+}
+
 // writeResources writes the items of "resourceSpans" from a TracesData that Pail has encoded.
 func (s Spelling) writeResources(w *api.JSONWriter, commas *api.Commas, tracesData []byte) {
 	for f := pack.Message(tracesData); f.Next(); {

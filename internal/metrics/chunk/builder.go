@@ -230,6 +230,12 @@ func (b *Builder) identify() error {
 			place.job = n
 		case replicaLabel:
 			source = b.withReplica(source, n)
+		case deltaLabel:
+			sent, ok := series.ParseSentDelta(string(b.valueOf(n)))
+			if !ok {
+				return errLabel
+			}
+			b.delta, b.sentPoint = &sent.Interval, sent.Point
 		case invalidLabel:
 			b.expanded += min(size, maxSetBytes)
 			return errLabel

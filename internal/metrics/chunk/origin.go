@@ -7,6 +7,8 @@ type origin struct {
 	sender uint32           // the symbol of their series.Source, but for their replica labels, or absent
 	said   series.Source    // and what it stands for
 	delta  *series.Interval // unless it is nil, their samples are deltas
+	// sentPoint is the series.SentDelta's, if the delta is from one.
+	sentPoint *uint32
 	// currentSource is the symbol of the current series' whole source, or absent.
 	currentSource uint32
 

@@ -21,7 +21,8 @@ func (b *Builder) Float(t int64, f float64) {
 	start := len(b.values)
 	b.values = series.AppendFloat(b.values, f)
 	if b.delta != nil && !value.IsStaleNaN(f) {
-		b.wrapDelta(start)
+		b.addDelta(t, start, nil)
+		return
 	}
 	b.add(series.Samples, t, start)
 }
@@ -38,15 +39,24 @@ func (b *Builder) Histogram(t int64, h *histogram.FloatHistogram) {
 		return
 	}
 	if b.delta != nil {
-		b.wrapDelta(start)
+		b.addDelta(t, start, h)
+		return
 	}
 	b.add(series.Samples, t, start)
 }
 
-// wrapDelta makes a delta of the value that is in b.values from start.
-func (b *Builder) wrapDelta(start int) {
+// addDelta makes a delta of the value that is in b.values from start, which is h unless that is nil.
+func (b *Builder) addDelta(t int64, start int, h *histogram.FloatHistogram) {
 	b.blob = series.AppendDelta(b.blob[:0], *b.delta, b.values[start:])
 	b.values = series.AppendBlob(b.values[:start], b.blob)
+	b.add(series.Samples, t, start)
+	switch {
+	case b.sentPoint == nil:
+	case h == nil:
+		b.fingerprint(t, *b.sentPoint, nil)
+	default:
+		b.fingerprint(t, *b.sentPoint, &histogram.Histogram{CounterResetHint: h.CounterResetHint, Schema: h.Schema, ZeroThreshold: h.ZeroThreshold})
+	}
 }
 
 // fingerprint says which point the delta that was added last is part of. It takes that delta's histogram, or nil.

@@ -105,6 +105,7 @@ func (d *remoteDecoder) finish(request *pack.Fields) (signal.Write, error) {
 
 func (d *remoteDecoder) series(message []byte) {
 	d.labels = d.labels[:0]
+	d.delta = nil
 	rest := d.leadingLabels(message)
 	if t, value, ok := onlySample(rest); ok {
 		d.namedSeries()

@@ -71,6 +71,7 @@ func decodeRemoteWrite2(src signal.Source, body []byte, c *clock) (signal.Write,
 }
 
 func (d *remote2Decoder) series(message []byte) {
+	d.delta = nil
 	d.readRefs(message)
 	d.resolveRefs()
 	var described []byte

@@ -31,6 +31,7 @@ const (
 	nameLabel
 	jobLabel
 	replicaLabel
+	deltaLabel
 	emptyLabel // the same as no label
 	invalidLabel
 )
@@ -146,6 +147,8 @@ func (s *symbols) define(name, value []byte, seed uint64) {
 
 func roleOf(name, value []byte) role {
 	switch {
+	case string(name) == series.DeltaLabel:
+		return deltaLabel
 	case len(name) == 0 || len(name)+len(value) > maxLabelBytes || !utf8.Valid(name) && series.SentPlace(name) < 0 || !utf8.Valid(value):
 		return invalidLabel
 	case len(value) == 0:

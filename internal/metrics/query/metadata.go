@@ -17,6 +17,7 @@ var familySuffixes = map[model.MetricType][]string{
 	model.MetricTypeHistogram:      {"_bucket", "_sum", "_count", "_created"},
 	model.MetricTypeGaugeHistogram: {"_bucket", "_sum", "_count", "_gsum", "_gcount"},
 	model.MetricTypeSummary:        {"_sum", "_count", "_created"},
+	model.MetricTypeUnknown:        {"_bucket"}, // as a histogram of OTLP deltas is described
 	model.MetricTypeInfo:           {"_info"},
 }
 
@@ -40,12 +41,17 @@ func (c Client) Metadata(ctx context.Context, m Match) ([]labels.Labels, error) 
 }
 
 // narrowedMetadata describes only the metrics of which the reader can see a series. A description that names a job needs one in that job.
-func (c Client) narrowedMetadata(ctx context.Context, m Match) (shown []labels.Labels, err error) {
+func (c Client) narrowedMetadata(ctx context.Context, m Match) ([]labels.Labels, error) {
 	described, err := labelSets(c.list(ctx, m, series.Metadata, listSeries, ""))
 	if err != nil || len(described) == 0 {
 		return nil, err
 	}
 	families, err := c.listed(ctx, Match{MinTime: m.MinTime, MaxTime: m.MaxTime}, series.Samples, listFamilies, "")
+	return describing(described, families), err
+}
+
+// describing returns, without their jobs, those descriptions that are of some families.
+func describing(described []labels.Labels, families map[string]struct{}) (shown []labels.Labels) {
 	for _, set := range described {
 		isSeen := func(suffix string) bool {
 			_, seen := families[string(series.AppendFamily(nil, set.Get(model.MetricNameLabel)+suffix, set.Get(model.JobLabel)))]
@@ -55,7 +61,7 @@ func (c Client) narrowedMetadata(ctx context.Context, m Match) (shown []labels.L
 			shown = append(shown, labels.NewBuilder(set).Del(model.JobLabel).Labels())
 		}
 	}
-	return distinct(shown), err
+	return distinct(shown)
 }
 
 func distinct(sets []labels.Labels) []labels.Labels {

@@ -207,8 +207,15 @@ func askPaging[T any](ctx context.Context, c Client, asked paging, read func(fou
 
 // Pages divides the series of a match, which has one selector, into pages of about so many bytes. They hold only at
 // this snapshot. It gives NoteDeltas one name at least, if Samples would give it any.
-func (c Client) Pages(ctx context.Context, m Match, bytes int) (pages []Page, err error) {
-	asked := paging{selector: m.sampleSelectors()[0], gap: max(bytes/marksInPage, 1)}
+func (c Client) Pages(ctx context.Context, m Match, bytes int) ([]Page, error) {
+	if direct.ReadsCounter(m.Function) {
+		m.NoteDeltas = nil
+	}
+	return c.pagesOf(ctx, m.sampleSelectors()[0], bytes, m.NoteDeltas)
+}
+
+func (c Client) pagesOf(ctx context.Context, s series.Selector, bytes int, noteDeltas func(name string)) (pages []Page, err error) {
+	asked := paging{selector: s, gap: max(bytes/marksInPage, 1)}
 	marks, err := askPaging(ctx, c, asked, func(marks []mark, reply []byte) ([]mark, error) {
 		var b labels.ScratchBuilder
 		r := wire.NewReader(reply)
@@ -223,8 +230,8 @@ func (c Client) Pages(ctx context.Context, m Match, bytes int) (pages []Page, er
 	slices.SortFunc(marks, func(a, b mark) int { return labels.Compare(a.labels, b.labels) })
 	from, held := marks[0].labels, 0
 	for _, next := range marks {
-		if next.hasDeltas && m.NoteDeltas != nil && !direct.ReadsCounter(m.Function) {
-			m.NoteDeltas(next.labels.Get(model.MetricNameLabel))
+		if next.hasDeltas && noteDeltas != nil {
+			noteDeltas(next.labels.Get(model.MetricNameLabel))
 		}
 		if held += next.bytes; held > bytes && !labels.Equal(from, next.labels) {
 			pages = append(pages, Page{from: from, to: next.labels, isCut: true})

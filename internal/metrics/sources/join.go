@@ -33,7 +33,7 @@ func (r *reading) join(strands []strand) error {
 	if len(strands) > 1 {
 		all.Normalize()
 	}
-	if !slices.ContainsFunc(all.Blobs, series.Blob.Wraps) {
+	if r.asStored || !slices.ContainsFunc(all.Blobs, series.Blob.Wraps) {
 		r.out.Points, r.joined = *all, r.out.Points
 	} else if err := r.unwrap(*all); err != nil {
 		return err

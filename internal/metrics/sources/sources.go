@@ -32,6 +32,9 @@ var ErrScattered = errors.New("the replicas of a series may be in several pieces
 // AsSent, in a selector's Shown, asks for what series.AsSent stands for. It is no label's bit, so no PromQL can set it.
 const AsSent series.Shown = 1 << 7
 
+// AsStored, beside AsSent, also leaves each blob wrapped, so that no delta is added to another.
+const AsStored series.Shown = 1 << 6
+
 // Reader reads the series of one piece.
 type Reader struct {
 	// Stored scans them as they are stored, and Whole reports whether that finds all of a job's.
@@ -125,6 +128,7 @@ type reading struct {
 	sources         map[string]*source // by their pairs
 	apart           map[string]bool    // see Apart
 	asSent          bool               // see AsSent
+	asStored        bool               // see AsStored
 
 	// later is the series that this scan puts off, and only those that the one before it did.
 	later, only putOff
@@ -183,7 +187,8 @@ func (r Reader) begin(ctx context.Context, s series.Selector, visit series.Visit
 	read := &reading{Reader: r, ctx: ctx, visit: visit}
 	s.Matchers, read.apart = withoutApart(s.Matchers)
 	read.asSent = s.Shown&AsSent != 0
-	s.Shown &^= AsSent
+	read.asStored = s.Shown&AsStored != 0
+	s.Shown &^= AsSent | AsStored
 	read.Selector = s
 	onHidden := func(m *labels.Matcher) bool { return series.ShownBy(m.Name) != 0 }
 	if slices.ContainsFunc(s.Matchers, onHidden) {

@@ -57,6 +57,8 @@ const (
 	// These two read for those across tenants.
 	CandidatesVerb Verb = "candidates"
 	PartsVerb      Verb = "parts"
+	// This replies with all the spans of a window that a query yields.
+	ExportVerb Verb = "export"
 
 	EstimateVerb   Verb = "estimate"
 	ServicesVerb   Verb = "services"

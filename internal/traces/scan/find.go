@@ -71,19 +71,28 @@ type spanKey struct {
 
 // find returns those of the traces that have spans in the view and the window, in the order given.
 // If there are hashes, it returns only the spans that have them.
-func (s *Scan) find(ctx context.Context, hits []protocol.Hit, w span.Window, hashes ...uint64) (whole []protocol.Found, err error) {
+func (s *Scan) find(ctx context.Context, hits []protocol.Hit, w span.Window, hashes ...uint64) ([]protocol.Found, error) {
 	slices.Sort(hashes)
-	g := gathering{Scan: s, only: hashes, spans: make([][]*span.Span, len(hits)), copies: map[int32]span.Origin{}, last: map[spanKey]*span.Span{}}
+	g := s.newGathering(len(hits), hashes)
 	if err := s.seek(ctx, hits, w, g.keep); err != nil {
 		return nil, err
 	}
+	return g.encode(ctx, hits)
+}
+
+func (s *Scan) newGathering(traces int, only []uint64) *gathering {
+	return &gathering{Scan: s, only: only, spans: make([][]*span.Span, traces), copies: map[int32]span.Origin{}, last: map[spanKey]*span.Span{}}
+}
+
+// encode returns those of the traces that have spans, with each span once.
+func (g *gathering) encode(ctx context.Context, hits []protocol.Hit) (whole []protocol.Found, err error) {
 	var e chunk.Encoder
 	for i, spans := range g.spans {
 		if err := sched.Yield(ctx); err != nil {
 			return nil, err
 		}
-		if spans = span.Distinct(spans); len(hashes) == 0 { // else an outline has chosen
-			spans = g.outliner.WithoutCopies(s.seed, spans)
+		if spans = span.Distinct(spans); len(g.only) == 0 { // else an outline has chosen
+			spans = g.outliner.WithoutCopies(g.seed, spans)
 		}
 		for _, span := range spans {
 			e.Add(span, g.numberOf(&span.Origin))

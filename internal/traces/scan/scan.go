@@ -70,7 +70,7 @@ func (s *Scan) Answer(ctx context.Context, q protocol.Request) (_ []byte, err er
 	switch q.Verb {
 	case protocol.ServicesVerb, protocol.OperationsVerb:
 		return s.names(ctx, q.Verb, &q.Filter)
-	case protocol.MatchVerb, protocol.MeasureVerb, protocol.CallsVerb, protocol.ValuesVerb, protocol.CandidatesVerb, protocol.PartsVerb:
+	case protocol.MatchVerb, protocol.MeasureVerb, protocol.CallsVerb, protocol.ValuesVerb, protocol.CandidatesVerb, protocol.PartsVerb, protocol.ExportVerb:
 		return s.answerTraceQL(ctx, &q)
 	case protocol.EstimateVerb:
 		return s.estimate(ctx, &q.Filter, limit)

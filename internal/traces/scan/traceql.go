@@ -27,6 +27,8 @@ func (s *Scan) answerTraceQL(ctx context.Context, request *protocol.Request) ([]
 	case request.Verb == protocol.CandidatesVerb:
 		candidates, err := s.candidateTraces(ctx, q, w, request.Limit)
 		return replyOf(candidates, protocol.Found.Write, err)
+	case request.Verb == protocol.ExportVerb:
+		return s.export(ctx, q, w, request.Bytes)
 	case request.Verb == protocol.PartsVerb:
 		return s.parts(ctx, q, request.IDs, request.Bytes)
 	case request.Verb == protocol.ValuesVerb:
