@@ -17,7 +17,7 @@ The encoders go through tags and events one at a time, so those are no longer ch
 
 **Cost.** Answers that fitted before take the same path. A paged one reads a trace's row groups again for each page that overlaps them in time. Nodes have two new verbs, which an older node refuses.
 
-**When the outline is too large.** It takes 76 bytes a span, so a node of 256 MiB refused 260,000 spans, and the search that had them in its answer. Such a query is now run a third time, for a survey (`traces/survey.go`).
+**When the outline is too large.** It takes 76 bytes a span, so a node of 256 MiB refused 260,000 spans, and the search that had them in its answer. Such a query is now run a third time, for a survey (`traces/scan/survey.go`).
 In one snapshot, the shard goes over the trace again and again, each time holding only the next 131,072 spans. It replies with sections of 32,768: their bounds, and an XOR sketch of their hashes. All sketches together take 1 MiB, however many spans there are.
 Later queries outline one section each. The sketch tells which of its spans came after the snapshot, and those are left out, so a write is still never half seen. If it cannot tell, or a span has expired, the connection is cut.
 The numbers of a trace's processes are now forgotten after 65,536, since nothing else bounds that map.

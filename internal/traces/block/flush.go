@@ -156,7 +156,7 @@ func (t Builder) runsOf(ctx context.Context, r keys.Range, chunks []signal.Chunk
 		}
 		for _, run := range c.Runs {
 			if key := run.Trace.Key(owner.seed); r.Contains(key) {
-				origin, _ := run.Open(c.Body) // eachSpan reports what is malformed
+				origin, _ := run.Open(c.Body) // EachSpan reports what is malformed
 				held = append(held, heldRun{run, c.Body})
 				runs = append(runs, flushRun{
 					minute: int32(run.Newest / span.MillisPerMinute), tenant: owner, cluster: clusters.of(&origin, owner), key: key,

@@ -208,12 +208,12 @@ func (c *Reader) Forget() {
 	*c = Reader{Runs: c.Runs[:0], services: c.services[:0], Buffer: c.Buffer, Judge: c.Judge}
 }
 
-// EachSpan is run.eachSpan for a whole chunk.
+// EachSpan is Run.EachSpan for a whole chunk.
 func (c *Reader) EachSpan(data []byte, visit func(*span.Span)) error {
 	return c.EachSpanOf(data, func(*Run) bool { return true }, visit)
 }
 
-// EachSpanOf is eachSpan for the runs that are wanted. It decompresses nothing if there is none.
+// EachSpanOf is EachSpan for the runs that are wanted. It decompresses nothing if there is none.
 func (c *Reader) EachSpanOf(data []byte, wanted func(*Run) bool, visit func(*span.Span)) error {
 	if err := c.ReadHead(data); err != nil {
 		return err
