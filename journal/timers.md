@@ -16,7 +16,7 @@ The sizes of formats and the estimates of what something costs are left out. The
 | Capacity | `sched`, `cluster/placement` | It is learned while 90% of the cores are handed out, or half of the timers are late, which are believed only by a node that uses under a third of what they show. It doubles in 10 min otherwise. A node has a full share if two thirds of it would be idle, and is weak at half of a share |
 | Memory | `sched` | The budget is 3/4 of **`--memory`**, of which 48 MiB stand for the program itself, and 1/8 is kept for keeping up. One task may hold 1/6 of it, and so may all merges together, but for one that cannot be divided. A query may keep half of that, and is long from 1/32 of it. Queued writes may hold twice what a task may. Caches follow the free memory in 64 steps. Accounts of up to 1/32 of a task's memory always have 1/4 of it between them. Work stops for the collector at 1/32, or 16 MiB, past Go's limit, and what is then still past it is taken from the budget for 5 s. If that leaves less than 1/8 of the limit for garbage, caches and tenants that hold over 1/4 of a task's memory leave the rest free, and half as much after each 5 s without a stop |
 | Slowing writers | `cluster`, `sched` | A query node is behind when a commit takes it **750 ms**, and that news lasts as long. Reads are crowded out once they have queued for 200 ms on end. The tenant to blame is found by comparing its last 30 s with 7/8 of its last 30 min |
-| Clients | `node` | A client has 10 s for its headers, 30 s for its body and 3 min for the reply, and may be idle for 5 min. Shutting down takes 25 s at most. A node that the store denies at start asks again every second |
+| Clients | `node`, `api/httpd` | A client has 10 s for its headers, 30 s for its body and 3 min for the reply, and may be idle for 5 min. Shutting down takes 25 s at most. A node that the store denies at start asks again every second |
 | Failure detector | `health` | A peer is suspect after **150 ms**, or up to 1 s while all pings are slow, and dead after **3 s**. The detector ticks every 50 ms, and pings at most 4 failed peers in a tick. A peer in doubt is pinged again after a third of the time that it has been so, and within 1 s. Of many dead ones, 2 are pinged in that time, but each within 4 s. A starved node allows 3 s and 9 s in place of 1 s and 3 s, and leaves twice the first between pings
 | When to hedge | `hedge`, `cluster` | A call is late at the **92nd percentile** of the last 256, or at 4 medians if that is sooner. The soonest is 15 ms, but 75 ms for a snapshot, 150 ms for a fetch, 350 ms for a forwarded write and 500 ms for a proof. A scan that has run for 8 ms is not hedged, unless it reports a second in which it only waited for the bucket |
 | How much to hedge | `hedge`, `cluster` | Each destination may get **a fifth** more calls, plus one a second, and can save up 30. A fetch tries 2 nodes, and a forwarded write 3 in its zone and 3 elsewhere |
