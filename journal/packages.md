@@ -15,7 +15,7 @@ A small program listed which file uses which names. Another made the moves, and 
 
 The messages of traces have a package of their own, because a query that spans tenants runs a scan at the node that was asked. With the messages in `query`, that would be a cycle.
 
-The price is about 380 exported names in `traces`. A scan works on a block's columns, so `block` and `span` each export about a hundred. About 30 are exported only for the tests
+The price is about 390 newly exported names in `traces`. A scan works on a block's columns, so `block` and `span` each export about a hundred. About 30 are exported only for the tests
 that cross packages, which stay in `internal/traces` as those of metrics do.
 
 ## What could not be separated

@@ -3,6 +3,27 @@
 This began as the count at 8170ebf0: thirty mechanisms, each added for a bug or a slow case. It stood in the manual, where no operator could use it.
 The numbers belong beside their code, and this list is what a redesign should shorten.
 
+## The count of named durations
+
+| Build | In `internal/` | Of those, in `rules` |
+|---|---|---|
+| 872a33df | 257 | 61 |
+| 9c8b5b76, the release of format 4 | 280 | 67 |
+| The release of format 5 | 331 | 74 |
+
+The work on format 5 was meant to delete more timers than it added. **It did the opposite: by name, 6 went and 57 came.**
+The most came in `store` (10), `rules` (7), `base` (7), `ingest` (6) and `query` (5). Not all are timers: some are limits, such as the longest silence, and some name a number that had no name.
+The one tick replaced 24 waits, but their periods still have names. None of the 331 is dead: a type checker finds a use of each constant in the product.
+
+The count is of the lines that this finds. It misses a duration that is only a multiple of another.
+
+```
+git grep -P '^\s*(const )?\w+ += .*time\.(Nanosecond|Microsecond|Millisecond|Second|Minute|Hour)' -- 'internal/*.go' ':!*_test.go'
+```
+
+## The mechanisms
+
+The table has no rows for rules, quotas, signing in, the audit log or backups.
 Each row is one mechanism, with all its values. Only the three that are written as flags can be set. They decide what is fast and what is refused, and only the 10 s of a proof decides what an answer must hold.
 The sizes of formats and the estimates of what something costs are left out. The limits on one request are in [security.md](../docs/security.md#limits-on-a-node) and on each signal's page.
 
