@@ -44,4 +44,4 @@ The first comparison was then repeated with f4f5b9a1, three times side by side o
 | A strong rule, p99 | | | 435, 420, 414 | 149, 164, 150 |
 | A search of logs, median | | | 7.8, 6.4, 7.5 | **14.5, 12.9, 15.9** |
 
-Why the searches of traces are slower was not looked into.
+[A later look](searches-of-traces.md) at the searches of traces found no cause of the difference.

@@ -127,9 +127,9 @@ func (l link) Delete(ctx context.Context, keys []string) error {
 	return err
 }
 
-// StartUpload is never needed, since no block here is large enough for parts.
 func (l link) Place() bucket.Place { return l.bucket.Place() }
 
+// StartUpload is never needed, since no block here is large enough for parts.
 func (l link) StartUpload(context.Context, string) (bucket.Upload, error) {
 	return nil, bucket.ErrDenied
 }
