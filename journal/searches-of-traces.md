@@ -24,7 +24,7 @@ In both builds the slow searches are those for a rare operation, whose 20 traces
 2. **CPU:** about 7 ms for each row group, of which half is zstd.
 3. **Hedges of scans.** Most scans of traces take a millisecond, so one that reads a block is late after about 15 ms. Each other replica then does the same work, with a cold cache.
 
-Two of about 3,800 gets waited 0.8 s. Their nodes may have been starved, and then send no hedge, but that was not shown.
+In all runs, 3 of 4176 gets took over half a second. Their nodes may have been starved, and then send no hedge, but that was not shown.
 
 ## The change
 
