@@ -46,7 +46,16 @@ func (s *Server) coverOrJoin(ctx context.Context, req Request) (*replica, *versi
 // holding is a snapshot that a version holds.
 type holding struct {
 	visible *refSet // the commits that are inside it
-	until   *time.Timer
+	until   time.Time
+	timer   *time.Timer
+}
+
+// extend never shortens a hold, since queries with one snapshot share it.
+func (h *holding) extend(hold time.Duration) {
+	if until := time.Now().Add(hold); until.After(h.until) {
+		h.until = until
+		h.timer.Reset(hold)
+	}
 }
 
 // join pins the version that is held under a key, if there is one that has not had to give way, and renews the hold.
@@ -56,7 +65,7 @@ func (r *replica) join(key holdKey, hold time.Duration) (*version, *refSet) {
 	for _, v := range r.versions {
 		if h := v.held[key]; h != nil && v.life.Err() == nil {
 			v.pins++
-			h.until.Reset(hold)
+			h.extend(hold)
 			r.scanned = time.Now()
 			return v, h.visible
 		}
@@ -68,20 +77,21 @@ func (r *replica) join(key holdKey, hold time.Duration) (*version, *refSet) {
 func (r *replica) keep(key holdKey, v *version, visible *refSet, hold time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if v.held[key] != nil { // another scan of the same round was first
+	if h := v.held[key]; h != nil { // another scan was first
+		h.extend(hold)
 		return
 	}
 	if v.held == nil {
 		v.held = map[holdKey]*holding{}
 	}
 	held, cancel := context.WithCancel(v.life)
-	h := &holding{visible, time.AfterFunc(hold, cancel)}
+	h := &holding{visible, time.Now().Add(hold), time.AfterFunc(hold, cancel)}
 	v.held[key] = h
 	v.pins++
 	context.AfterFunc(held, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		h.until.Stop()
+		h.timer.Stop()
 		delete(v.held, key)
 		v.pins--
 	})
