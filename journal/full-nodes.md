@@ -24,8 +24,9 @@ Each run has its own secret and placement. "Last" is the slowest read that was d
 | **A hedge is called off if the late scan is the first to say that it runs** | 96 | 3 | 180 | 736 | 5.1 |
 | And while the reported CPU surges, shards move only to even out their numbers. Not kept | 96 | 1 | 181 | 872 | 5.2 |
 | **And while it surges, they move only to a node that has none, or from a weak one** | 96 | 0 | 180 | 863 | 2.2 |
+| The same, as it landed | 96 | 0 | 180 | 867 | 3.1 |
 
-The cores allow about 190 a second, of which the refusals take 8. The second change was not run without the first.
+The cores allow about 190 a second, of which the refusals take 8. The second change was not run without the first. The test of a new store passed five of five runs, before and after.
 
 A hedge that says first that it runs goes on, so a slow or silent node is passed as before. One that was called off is sent again if the scan fails or gets stuck. Writes keep their hedges, since their receipts take far longer than a scan's sign.
 
