@@ -11,6 +11,8 @@
 #   4. Each counter starts at 0, and adds the previous "new" to itself. It ends 15 minutes after its last "new".
 #
 # To add a label, add its field to every "by" of the group. If you change the interval, change every 15s with it.
+# Either edit miscounts some spans for the next 15 minutes, since "second" is then compared with a "first" of another shape.
+# To avoid that, give "evaluated" a new name in the same edit.
 groups:
   - name: span-metrics
     interval: 15s
