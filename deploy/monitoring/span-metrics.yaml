@@ -12,7 +12,7 @@
 #
 # To add a label, add its field to every "by" of the group. If you change the interval, change every 15s with it.
 # Either edit miscounts some spans for the next 15 minutes, since "second" is then compared with a "first" of another shape.
-# To avoid that, give "evaluated" a new name in the same edit.
+# To avoid that, give "evaluated" a new name in the same edit, which only leaves out the late spans of that time.
 groups:
   - name: span-metrics
     interval: 15s

@@ -265,7 +265,7 @@ func (m *naiveStore) delete(h *Host, tenant string, d plainDeletion) uint64 {
 }
 
 // withoutStoredRows matches the routes that read none. Rules and live tails have tests of their own.
-var withoutStoredRows = regexp.MustCompile(`buildinfo|format_query|echo|other\.\.\.|rules|alerts|/tail$`)
+var withoutStoredRows = regexp.MustCompile(`buildinfo|format_query|echo|other\.\.\.|rules|alerts|silences|/tail$`)
 
 // questions has at least one for every other route.
 func (m *naiveStore) questions() (all []string) {
