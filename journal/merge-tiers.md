@@ -62,6 +62,8 @@ lateness. With tiers, `TestStrayRowsDoNotWidenTheRest` keeps on-time blocks unde
 rows that are six hours late, fifty years late or a year early. That holds for a busy shard; a quiet
 shard's on-time blocks do meet late ones in the second tier.
 
+Large blocks of metrics have since come to [merge early](warming.md), which these figures do not include.
+
 ## The week, at scale 1
 
 | | Measured | Aim |

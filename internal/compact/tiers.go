@@ -33,10 +33,6 @@ type Tiers struct {
 	// Batch blocks of like size merge without waiting, if they hold at most Cheap bytes.
 	Batch int
 	Cheap int64
-	// EagerMetrics merges a few blocks of metrics as soon as there are so many, whatever their size. A new replica pays for
-	// each series in each recent block, so it then warms sooner. That takes more CPU than waiting, so it is
-	// only for shards whose next replica is sure to be a new one. See journal/no-backlog.md.
-	EagerMetrics bool
 }
 
 // DefaultTiers suit a flush every 30 seconds.
@@ -129,6 +125,7 @@ func (t Tiers) merges(blocks []*catalog.Block, at moment) (due [][]*catalog.Bloc
 type run struct {
 	blocks []*catalog.Block // by MaxTime
 	end    float64          // no block that ends later can join
+	span   float64          // of its tier
 	large  bool             // one more block would pass the target size
 }
 
@@ -153,7 +150,7 @@ func (t Tiers) runs(tier []*catalog.Block, span, widest float64) (runs []run) {
 				break
 			}
 		}
-		runs = append(runs, run{tier[:n], end, large})
+		runs = append(runs, run{tier[:n], end, span, large})
 		tier = tier[n:]
 	}
 	return runs
@@ -173,10 +170,17 @@ func (t Tiers) inputs(r run, complete bool) []*catalog.Block {
 	switch {
 	case complete || r.large:
 		return smallest(r.blocks, 2, func(largest, all float64) bool { return largest <= tiny || all >= completeGrowth*largest })
-	case len(r.blocks) == t.Inputs, t.EagerMetrics && r.blocks[0].Kind == signal.Metrics:
+	case len(r.blocks) == t.Inputs, t.slowsWarming(r):
 		return smallest(r.blocks, 2, func(largest, all float64) bool { return all >= growth*largest })
 	}
 	return smallest(r.blocks, t.Batch, func(largest, all float64) bool { return all >= growth*largest && all <= float64(t.Cheap) })
+}
+
+// slowsWarming reports whether a run is of metrics, of the first tier, and in blocks too large to merge as a cheap Batch.
+// A new replica pays for each series in each recent block, so those merge as soon as there are a few. See journal/warming.md.
+func (t Tiers) slowsWarming(r run) bool {
+	return r.blocks[0].Kind == signal.Metrics && r.span == float64(t.Span.Milliseconds()) &&
+		totalCost(r.blocks)*int64(t.Batch) > t.Cheap*int64(len(r.blocks))
 }
 
 // smallest leaves out the largest blocks until the sizes of the rest are worth a

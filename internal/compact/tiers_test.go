@@ -30,21 +30,20 @@ func TestFlushesOfFiveMillionSeriesMerge(t *testing.T) {
 	require.Empty(t, mergesOf(signal.Logs, 10_000_000))
 }
 
-func TestOnlyEagerTiersMergeAFewLargeFlushesAndOnlyOfMetrics(t *testing.T) {
-	merges := func(tiers Tiers, kind signal.Kind, blocks int64) int {
+func TestAFewLargeFlushesMergeOnlyIfTheyAreOfMetrics(t *testing.T) {
+	merges := func(kind signal.Kind, blocks, size int64) int {
 		var flushes []*catalog.Block
 		for i := range blocks {
 			b := new(catalog.Block)
-			b.Kind, b.Size, b.Rows = kind, 8<<20, 2_000_000
+			b.Kind, b.Size, b.Rows = kind, size, 2_000_000
 			b.MinTime, b.MaxTime, b.Arrived = i*30_000, i*30_000+15_000, i*30+30
 			flushes = append(flushes, b)
 		}
-		return len(tiers.merges(flushes, moment{now: time.Unix(blocks*30, 0), retention: 720 * time.Hour}))
+		return len(DefaultTiers.merges(flushes, moment{now: time.Unix(blocks*30, 0), retention: 720 * time.Hour}))
 	}
-	eager := DefaultTiers
-	eager.EagerMetrics = true
-	require.Equal(t, 1, merges(eager, signal.Metrics, 4))
-	require.Zero(t, merges(eager, signal.Metrics, 3))
-	require.Zero(t, merges(eager, signal.Logs, 12))
-	require.Zero(t, merges(DefaultTiers, signal.Metrics, 12))
+	require.Equal(t, 1, merges(signal.Metrics, 4, 8<<20))
+	require.Zero(t, merges(signal.Metrics, 3, 8<<20))
+	require.Zero(t, merges(signal.Logs, 12, 8<<20))
+	require.Zero(t, merges(signal.Metrics, 7, 1<<20))
+	require.Equal(t, 1, merges(signal.Metrics, 8, 1<<20))
 }
