@@ -12,7 +12,7 @@ A call that hung was sent again every 0.8 s whenever a later call had been answe
 
 ## What it is now
 
-**An extra attempt is wasted unless its own call ends promptly,** and each window may waste eight. Stalls waste none, since their hedges help. Every 200 prompt answers forgive one.
+**An extra attempt is wasted unless its own call ends promptly,** and each window of gets may waste eight. Stalls waste none, since their hedges help. Every 200 prompt answers forgive one.
 
 - Beyond four, a call gets only its first hedge. Beyond eight it gets none, for as long as any call hangs.
 - Calls that hang then take turns to probe, about one in the time that the queue takes. A probe that is answered promptly releases two more, so lost attempts are still replaced quickly.
@@ -51,10 +51,12 @@ Before, over half of the part's calls ran into their limit of 20 s. With no slow
 - **Counting a wait from the attempt's start.** After an outage every old attempt looked as if it had queued for 30 s, so the probes would have stopped. Time in which the store answered nothing no longer counts. This was found by reading.
 - **Forgiving only by answers.** After a burst, nodes that read four times a second went without hedges for minutes, and their p99.7 was 826 ms. With first hedges back as soon as no call hangs, it was 183.
 - **That was not enough after a larger burst,** where it stayed at 817 ms. The part's answers had come last, and had taught each node that a get is late after 15 s. Without those answers, both cases have 109 ms.
+- **Puts had the same bound, and keys that hung were taken for a queue.** After 38 s without `commits/`, a drain did not notice the store's return within 5 s, and lost a buffered write. A test of the ingester showed it.
+  Puts now have no such bound. For gets, probes were then kept at most 3.2 s apart, but 48 nodes sent the part 4,153 requests. So they are further apart only while the queue is seen to answer, which gave 3,590. The tables are from before this step.
 
 ## What is left
 
 - The part still gets three times what it must. Most of that is each node's first eight, for records and again for segments, since nodes do not share what they learn.
 - Calls give up after 20 s and begin again. So a part whose queue is longer than that, like the one that serves 20 a second, still does not catch up within a minute.
 - Hedges of a call that ends within 0.8 s are never counted. So a part with little to spare stays about that far behind.
-- Puts have the same bound, but no test has a slow part for them. Nothing here has run on the fleet, or with a slow part on real processes.
+- Puts and listings can still multiply on a slow part. Nothing here has run on the fleet, or with a slow part on real processes.

@@ -143,3 +143,23 @@ func TestQuietNodesHedgeStallsAgainSoonAfterAPartOfTheStoreWasSlow(t *testing.T)
 		})
 	}
 }
+
+func TestGetsNoticeTheReturnOfKeysThatHungForLong(t *testing.T) {
+	for lasts := 5 * time.Second; lasts < 70*time.Second; lasts += 7 * time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			part := &slowPart{cost: time.Hour, Bucket: distant(20 * time.Millisecond)}
+			c := newClient(t, part, bucket.ClientOptions{})
+			var hung, others sync.WaitGroup
+			for range 8 {
+				hung.Go(func() { _, _ = c.Get(t.Context(), "slow", bucket.GetOptions{Load: bucket.Segments}) })
+			}
+			others.Go(func() { readSteadily(t, []*bucket.Client{c}, 10, int(lasts.Seconds())+5, "") })
+			time.Sleep(lasts)
+			part.mu.Lock()
+			part.cost, part.free = 0, time.Now()
+			part.mu.Unlock()
+			assert.Less(t, timed(hung.Wait), 5*time.Second, "after %s", lasts)
+			others.Wait()
+		})
+	}
+}

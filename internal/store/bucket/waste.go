@@ -13,10 +13,15 @@ const (
 // But if one of the store's servers has a queue, all attempts at its keys join that, while the calls for other keys go well.
 // journal/slow-parts.md has the measurements.
 type waste struct {
+	// bounded is set for gets. Puts are few, and acknowledged writes may depend on their next attempt.
+	bounded  bool
 	attempts float64
 	// waited is the longest that an attempt has lately waited while later ones were answered, and noted is when it had.
 	waited time.Duration
 	noted  time.Time
+	// answered is when the queue last answered, and took how long that attempt had waited.
+	answered time.Time
+	took     time.Duration
 	// hung is when a call last seemed to hang.
 	hung time.Time
 	// silent is when the store last seemed to answer nothing. Waiting before that shows no queue.
@@ -25,7 +30,11 @@ type waste struct {
 	apart time.Duration
 }
 
-func (w *waste) add() { w.attempts = min(w.attempts+1, mostWasted+1) }
+func (w *waste) add() {
+	if w.bounded {
+		w.attempts = min(w.attempts+1, mostWasted+1)
+	}
+}
 
 func (w *waste) forgive(attempts float64) { w.attempts = max(w.attempts-attempts, 0) }
 
@@ -55,7 +64,14 @@ func (w *waste) noteProbe(overtaken bool) {
 }
 
 // probesApart is about the time that the last probe may spend in a queue, so that there is one at a time.
-func (w *waste) probesApart() time.Duration { return max(hangTime(0), min(w.apart, w.queueTime())) }
+// But unless that queue is seen to answer, the keys may be out of reach instead, and their return must be noticed within a few seconds.
+func (w *waste) probesApart() time.Duration {
+	most := maxInFlight * hangTime(0)
+	if within(&w.answered, 2*w.took) {
+		most = max(most, 2*w.took)
+	}
+	return max(hangTime(0), min(w.apart, w.queueTime(), most))
+}
 
 func (w *waste) isRecent() bool { return time.Since(w.noted) < 2*w.waited }
 
