@@ -55,7 +55,7 @@ The sizes of formats and the estimates of what something costs are left out. The
 | Replicas | `shard`, `cluster` | They are looked over every **second**. An announced commit may take 5 s, and a draining replica lasts 10 s, or 1 s after a split. A node fetches 128 commits at once, within a window of 1 MiB up to 1/8 of the tails' memory, which shrinks when fetches take 100 ms longer than the quickest. Costs are averaged over 1 min, and bytes over 5 epochs, in which the 4 largest commits count only as much as the next. A new replica's reads ramp up over 10 s |
 | Tails | `shard`, `metrics` | They may take **half** of what the program's 64 MiB leave of `--memory`. A signal leaves each other one room to double, between 1/16 and 1/3 of that. The [four steps](../spec/design.md#replicas) come at 1/4, 1/2 and 4/5 of its room, and when one replica has 8 times what is free. Metrics are cached for 6 min, and for 70 min if their name was asked for within **24 h**. Two scans at a time, of different tenants, may read the blocks that are yet to be loaded, and a tenant then rests for 3 times as long. A failed load of the hour is tried again after 1 s, doubling up to 1 min |
 | Proofs | `query`, `catalog` | A proof is good for **10 s**, renewed every second, and used once it is 500 ms old. A node borrows one at most every 10 ms. It makes one at most every [20 to 150 ms](store-delays.md), or every 40 ms for each lane whose writer is silent, up to 3 s. It makes 6 at once, for 20 s at most, reading 16 lanes at once. After one with 16 silent lanes it avoids making another for 20 s, and makes none while it is starved, unless it leads. The checkpoint's survey reads 96 lanes at once and 64 proposals of each. It waits 150 ms for a lane's writer, and lists a lane after 2 slots. An ingester waits 300 ms for a query node's proof |
-| Queries | `query` | A query may take **2 min**, start 8 times and carry 10,000 tokens. It waits 6 s for a proof and 6 s for its shards, or 500 ms for them at consistency `any`. A tenant's reads of several shards may have scans of 48 KiB under way from one node in 1/4 of a task's memory, and always 512 scans or 8 reads. Others wait 3 s for room. A scan's request to the bucket may take 20 s, plus time for its bytes. A query is computing while it has 1/20 of a core, and may lose 1/10 of its time and still get 422 |
+| Queries | `query` | A query may take **2 min**, start 8 times and carry 10,000 tokens. It waits 6 s for a proof and 6 s for its shards, or 500 ms for them at consistency `any`. A tenant's reads of several shards may have scans of 48 KiB under way from one node in 1/4 of a task's memory, and always 512 scans or 8 reads. Others wait 3 s for room. A scan's request to the bucket may take 20 s, plus time for its bytes. A query is computing while it has 1/20 of a core, and may lose 1/10 of its time and still get 422. An export has that time for each page, renews its holds of 1 min every 3 s, spares its blocks for 1 h, shows life every 10 s, and may fail for 1 min if it keeps going |
 | Flushing tails | `compact`, `shard` | A shard is flushed every **`--compact-interval`**, but not before its oldest rows have waited half of that. A flush has one core, unless memory is short or they have waited 10 s more than one and a half intervals. After 10 s a failed flush or a hole is tried again, and the second replica steps in half an interval after that. A flush takes 1/64 of `--memory` at a time, or 256 MiB if that is less, and may leave out 8 chunks that make it panic |
 | Merges | `compact` | They are planned every 3 s, or with each checkpoint of an idle store, and a plan lasts 1 min. Tiers span **16 min**, times 16 for each next one. A merge takes up to 32 blocks and **512 MiB**, and must grow each 1.5 times. Blocks are full at 160 MiB. Before a run has settled, which takes 5 to 75 s, 8 blocks merge if they hold under 8 MiB and grow 4 times. Blocks under 1 MiB need not grow, and 256 expire at once. A digest is built through a cache of 1 MiB. A failed merge rests 1 min, or 1 h after damage. Finished work waits 3 min for the store, and looks for its verdict every 3 s |
 | Sweeping | `compact` | A pass starts every **10 s**, takes 5 min at most and lists 100 pages of a folder. The grace is 20 s, or 45 s for blocks and 10 min for probes. That of blocks is at least 22 s more than the age of the oldest scan. After 2 min without garbage, folders are listed every 10 min. A losing copy is reported for 20 s. Rows that arrive expired stay 1 h |

@@ -203,7 +203,7 @@ func refusingDeltas(metric string, f found) found {
 	}
 	return func(series labels.Labels, _ func(*sender) error) error {
 		return f(series, func(*sender) error {
-			return fmt.Errorf("the metric %.300s has OTLP deltas, which remote read cannot carry, so their rate would be lost: leave it out with --match, or copy the bucket", metric)
+			return fmt.Errorf("the metric %.300s has OTLP deltas, which remote read cannot carry, so their rate would be lost: leave it out with --match, or use pail export", metric)
 		})
 	}
 }
