@@ -38,6 +38,12 @@ Reading the newest rows first would have outrun most merges without sparing any 
 
 Beside nodes of the build before, logs and metrics are exported, while spans and deltas are refused with an error.
 
+## On real processes
+
+An ingester and two query nodes took a write each second, while slow clients exported 100,000 lines. Then both query nodes were killed and replaced.
+An export of 64 s that had ended before was whole. A plain one that was under way failed with the reason, and import refused its file. Two with `--keep-going` were whole, and one of them lasted over 4 minutes.
+One whose own node was killed exited non-zero.
+
 ## Counting once
 
 Samples and spans are known by their content. A delta goes through remote write with the reserved label `\xffdelta`, which has its interval and the fingerprint of its point.
@@ -71,4 +77,4 @@ The node's peak includes its caches, and merges that ran meanwhile. An export re
 The first version grew faster than its input, which only the larger run showed:
 
 - Ten times the lines took 33 times as long, 45 s for 3 million. A page had a short time of all services, and a row group has a long time of few, so each was decoded many times. A full page now divides its keys between the services that it has seen.
-- Ten times the samples took 40 times as long while they were in the tail. A stretch without bounds needed some 40 halvings to come to its rows, and each was a failed scan. It is now halved on a logarithmic scale of age. That case was not timed again.
+- Ten times the samples took 40 times as long while they were in the tail. A stretch without bounds needed some 40 halvings to come to its rows, and each was a failed scan. It is now halved on a logarithmic scale of age. That took 24 million from 44 s to 17 s, which is still slower than from blocks.
