@@ -438,3 +438,7 @@ A node of 9c8b5b76 refuses the store. **Builds from before and after the compres
 
 **The bound on shared runs holds nobody for ever,** since each run has a timeout and none joins its own kind. After 40 outages of up to 100 s, a refresh saw the store's return within 0.81 s, and within 0.59 s without the bound.
 **The fix of blind-4 holds.** Its seed fails without it. Of 400 new worlds with a move in two steps, none lost a page, and two [disagree as they did before](bugs/reference-7-rare-worlds-that-disagree.md).
+
+## The last check of this release
+
+The seeds were written here before the code was frozen. They are those of the suite plus 700,000, and 710001 to 710020 for further runs.

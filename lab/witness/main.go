@@ -76,7 +76,7 @@ var (
 	// ledgers checks deletions and caches of results. It is off because it adds to the load. Set it after a change to either, or to a
 	// summary or an index. See journal/outside-checks.md.
 	ledgers = flag.Int("ledgers", 0, "sets of rows of each signal that are written late, graphed again and again, and deleted in part, at once. Try 2")
-	// The next eight check features that few runs need. They are off because each adds to the load or the time. Turn one on after a change
+	// The next nine check features that few runs need. They are off because each adds to the load or the time. Turn one on after a change
 	// to what it names. See journal/outside-checks.md.
 	hotBooks     = flag.Int("sheets", 0, "books of metrics that are asked for 20 times a second, at once. The nodes must say that sheets served them. Try 2")
 	teams        = flag.Bool("teams", false, "narrow some reads and tails by a credential, a person's groups or a header, and let credentials expire")
@@ -85,6 +85,7 @@ var (
 	selectors    = flag.Bool("selectors", false, "give some books a retention of their own, by selector")
 	spanAlerts   = flag.Bool("spanrules", false, "also have rules in TraceQL count spans and alert on them")
 	ownReceivers = flag.Bool("ownreceivers", false, "make the receivers, under another path, the own Alertmanagers of the tenant whose alerts are tripped")
+	exports      = flag.Bool("exports", false, "make a quarter of the reads exports")
 	beside       = flag.String("beside", "", "the folder of another pail of the same format, from which half of the nodes' processes come")
 	again        = flag.String("check", "", "only check this history.json")
 

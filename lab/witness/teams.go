@@ -22,7 +22,7 @@ var teamSelectors = []string{`{b=~".*[0124578]", w=~"|.*[0-4]"}`, `{service_name
 
 // hiddenFromTeam has a bit for each write whose rows the team may not see, in a read of some kind.
 func hiddenFromTeam(b *Book, kind string) (hidden int64) {
-	lacksW := strings.Contains("promql-range promql-hot promql-raw remote-read", kind)
+	lacksW := strings.Contains("promql-range promql-hot promql-raw remote-read export-metrics", kind)
 	for i := range pages {
 		if strings.Contains("369", fmt.Sprint(b.Name%10)) || i%10 >= 5 && !lacksW {
 			hidden |= 1 << i
