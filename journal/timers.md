@@ -12,7 +12,7 @@ The numbers belong beside their code, and this list is what a redesign should sh
 | The release of format 5 | 331 | 74 |
 
 The work on format 5 was meant to delete more timers than it added. **It did the opposite: by name, 6 went and 57 came.**
-The most came in `store` (10), `rules` (7), `base` (7), `ingest` (6) and `query` (5). Not all are timers: some are limits, such as the longest silence, and some name a number that had no name.
+The most came in `store` (10), `rules` (7), `base` (7), `ingest` (6) and `query` (5). Not all are timers: some are limits, such as the longest silence.
 The one tick replaced 24 waits, but their periods still have names. None of the 331 is dead: a type checker finds a use of each constant in the product.
 
 The count is of the lines that this finds. It misses a duration that is only a multiple of another.
