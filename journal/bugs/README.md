@@ -316,6 +316,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [core-7](core-7-hand-overs-pass-a-flushers-memory.md): hand-overs take a flusher to twice its memory
 - [core-8](core-8-a-slow-flusher-holds-up-its-zone.md): one flusher with a slow way to the bucket holds up its zone
 - [core-9](core-9-a-larger-query-node-gets-writes-refused.md): giving one query node more memory gets writes refused
+- [crews-1](crews-1-a-stand-in-lost-the-place-to-a-cold-node.md): a spare that had stood in lost the flusher's place to a node without lanes
 - [disk-1](disk-1-a-draft-that-outlived-its-rows.md): a half-made copy in `--cache-dir` could keep purged rows
 - [disk-2](disk-2-a-hung-disk-kept-a-node-from-exiting.md): a disk that hung kept a node from exiting
 - [DOC-1](doc-1-client-cannot-be-fetched.md): `go get pail/client` fails

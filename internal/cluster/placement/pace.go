@@ -42,7 +42,10 @@ func (p *decision) expectedFlushTimes(ingesters []catalog.Member) map[commit.Nod
 		switch {
 		case !p.flushes(n):
 			took := max(hoped, worstOn[hostOf(m)])
-			expected[m.Node] = took + took/quickerBy + leastGain + wakesPerFlush*n.Lateness
+			expected[m.Node] = took + took/quickerBy + leastGain
+			if n.FlushTime == 0 || n.Slow() { // a pace includes those waits, as that of a spare which has stood in does
+				expected[m.Node] += wakesPerFlush * n.Lateness
+			}
 		case n.Slow(): // its pace may be from before that
 			expected[m.Node] = max(n.FlushTime, hoped+wakesPerFlush*n.Lateness)
 		default:

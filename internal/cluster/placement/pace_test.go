@@ -88,6 +88,20 @@ func TestOfUntriedHostsTheOneWithPromptTimersIsTriedFirst(t *testing.T) {
 	require.Equal(t, []int{2, 3, 6}, hosts)
 }
 
+func TestASpareThatHasStoodInGetsThePlaceBeforeNodesThatAreNoQuicker(t *testing.T) {
+	f := newPacedFleet(3, 1)
+	f.run(10)
+	for i := range f.Nodes {
+		f.Nodes[i].Lateness = 300*time.Microsecond - time.Duration(i)*time.Microsecond
+		if f.Nodes[i].FlushTime > 0 {
+			f.Nodes[i].FlushTime = f.takes[0]
+		}
+	}
+	f.Nodes[2].FlushTime = f.takes[1]
+	f.Nodes = f.Nodes[2:] // the flusher's host is gone
+	require.Equal(t, 3, f.after(time.Second, func(m catalog.Member) bool { return m.Flusher })[0])
+}
+
 func TestAZoneWithLargerSegmentsIsNotHeldToTheOthersPace(t *testing.T) {
 	f := newPacedFleet(3, 1)
 	f.bytes[0] *= 2
