@@ -105,6 +105,10 @@ func (r *reply) run(ctx context.Context, scanner signal.Scanner) error {
 	}
 	r.out.ctx = ctx
 	for !r.pager.Done() {
+		sched.Pause(ctx) // since this may wait for an issuer's keys
+		if err := cmp.Or(r.allowed(), sched.Yield(ctx)); err != nil {
+			return err
+		}
 		var next page
 		err := sched.TaskOf(ctx).Retry(ctx, func() (err error) {
 			next, err = r.pager.read(ctx, scanner)

@@ -26,6 +26,9 @@ type request struct {
 	// begin returns a pager for a snapshot that has some blocks.
 	begin func(blocks []signal.Contents, pageBytes int) pager
 
+	// allowed fails once the credential no longer allows these rows.
+	allowed func() error
+
 	server  *api.Server
 	text    string
 	regexps *regex.Budget
@@ -38,6 +41,7 @@ func parse(s *api.Server, r *http.Request) (q *request, err error) {
 	if q.query, err = s.Query(r, signal.Metrics); err != nil {
 		return q, err
 	}
+	q.allowed = func() error { return s.Reauthorize(r, q.query) }
 	// A read that starts again must not lack what an earlier one had.
 	q.query.Consistency = signal.Strong
 	q.query.Streams, q.query.OverRange = true, true
