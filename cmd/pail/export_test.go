@@ -25,6 +25,10 @@ func TestAnExportIsImportedOnceFromAFileOrAPipeAndNeverInPart(t *testing.T) {
 		assert.Contains(t, s.refused("import", file, "--url", target), "cut short")
 		assert.NotContains(t, s.pail("export", signal, "{}", "--url", target), "moved")
 
+		inLastRow := strings.LastIndex(text, "\n") - 1
+		require.NoError(t, os.WriteFile(file, []byte(text[:inLastRow]+"\n"+text[inLastRow:]), 0o600))
+		assert.Contains(t, s.refused("import", file, "--url", target), "nothing is imported")
+
 		require.NoError(t, os.WriteFile(file, []byte(text), 0o600))
 		assert.Contains(t, s.refused("import", file, "--url", target, "--match", "up"), "--match cannot be given")
 		assert.Equal(t, imported, s.pail("import", file, "--url", target))

@@ -36,12 +36,16 @@ type Exported struct {
 // OpenExport reads all of a file, so that nothing is imported from one that is cut short. The lines of that would be in other writes than those of the whole one.
 func OpenExport(ctx context.Context, file io.ReadSeeker) (*Exported, error) {
 	e := &Exported{WriteBytes: writeBytes, file: file}
+	var malformed error // the checksum does not cover where lines end
 	_, err := export.Read(file, func(h export.Header, line []byte, _ bool) error {
 		e.Signal = h.Signal
 		e.bytes += int64(len(line))
+		if malformed == nil && !json.Valid(line) {
+			malformed = fmt.Errorf("the export's lines have been broken or joined, so that %.80q is not JSON", line)
+		}
 		return ctx.Err()
 	})
-	return e, err
+	return e, cmp.Or(err, malformed)
 }
 
 // packer makes writes of the lines of an export.

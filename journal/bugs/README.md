@@ -67,6 +67,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [copies-4](copies-4-a-line-deleted-by-its-level.md): a line that is deleted by its level comes back from its other copy
 - [copies-9](copies-9-a-node-shows-what-a-repair-gave-up.md): a node goes on showing a sample that a repair has given up
 - [drills-3](drills-3-a-copy-that-lacks-a-page.md): a copy that lacks a page of the catalog brings back rows whose deletion was lifted
+- [export-3](export-3-overlapping-imports-of-logs.md): log lines that two exports share, or that the target has, can count twice
+- [export-4](export-4-rows-that-expire-during-an-export.md): an export can lack rows that expire or are deleted while it runs
 - [fifth-3](fifth-3-a-tail-skips-lines-that-are-back.md): a live tail did not send the lines that a retry brings back after a lift
 - [graphs-2](graphs-2-a-dip-after-a-silence.md): a refreshed graph can miss a sign of two senders that spans a long silence
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
@@ -338,6 +340,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [drills-7](drills-7-the-alert-missed-dropped-rows.md): PailTailMemoryShort stayed quiet while a node dropped its cached rows every minute
 - [E1](e1-a-new-rule-missed-its-offset.md): a rule that came with a higher offset missed the rows inside it
 - [expiry-1](expiry-1-rows-outlive-a-short-retention.md): rows and alerts' state outlive a tenant's shorter retention
+- [export-1](export-1-an-export-outlives-its-credential.md): an export outlives its credential
+- [export-2](export-2-a-broken-line-and-a-zero.md): an import took a file with a broken line, and dropped the sign of zero
 - [fifth-1](fifth-1-a-tail-repeats-a-write-after-a-lift.md): a live tail repeated the lines of a write that was sent again after a lift
 - [fifth-2](fifth-2-the-default-query-size-stops-rules.md): the default query size kept rules from their states
 - [fifth-4](fifth-4-a-standing-deletion-stops-sql.md): while a trace's deletion stood, the SQL views failed most of the time

@@ -3,12 +3,14 @@ package samples
 
 import (
 	"cmp"
+	"math"
 	"strings"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"pail/internal/metrics/chunk"
 	"pail/internal/metrics/series"
@@ -193,10 +195,13 @@ func (l *Line) AddTo(write *prompb.WriteRequest) (bytes int, err error) {
 	}
 	plain := prompb.TimeSeries{Labels: prompb.FromLabels(named.Labels(), nil), Samples: make([]prompb.Sample, len(l.Values))}
 	for i, f := range l.Values {
-		plain.Samples[i] = prompb.Sample{Timestamp: l.Timestamps[i], Value: f}
+		plain.Samples[i] = sampleOf(l.Timestamps[i], f)
 	}
 	for _, e := range l.Exemplars {
-		plain.Exemplars = append(plain.Exemplars, prompb.Exemplar{Labels: prompb.FromLabels(labels.FromMap(e.Labels), nil), Value: float64(e.Value), Timestamp: e.Timestamp})
+		plain.Exemplars = append(plain.Exemplars, prompb.Exemplar{
+			Labels: prompb.FromLabels(labels.FromMap(e.Labels), nil), Timestamp: e.Timestamp,
+			Value: float64(e.Value), XXX_unrecognized: negativeZero(exemplarValueField, float64(e.Value)),
+		})
 	}
 	for _, p := range l.Points {
 		if p.Delta == nil {
@@ -217,12 +222,33 @@ func (l *Line) AddTo(write *prompb.WriteRequest) (bytes int, err error) {
 func (p Point) addTo(s *prompb.TimeSeries) {
 	h := p.Histogram
 	if h == nil {
-		s.Samples = append(s.Samples, prompb.Sample{Timestamp: p.Timestamp, Value: float64(*cmp.Or(p.Value, new(Number)))})
+		s.Samples = append(s.Samples, sampleOf(p.Timestamp, float64(*cmp.Or(p.Value, new(Number)))))
 		return
 	}
-	s.Histograms = append(s.Histograms, prompb.FromFloatHistogram(p.Timestamp, &histogram.FloatHistogram{
+	encoded := prompb.FromFloatHistogram(p.Timestamp, &histogram.FloatHistogram{
 		Count: float64(h.Count), Sum: float64(h.Sum), Schema: h.Schema, ZeroThreshold: float64(h.ZeroThreshold), ZeroCount: float64(h.ZeroCount),
 		PositiveSpans: h.PositiveSpans, PositiveBuckets: h.Positive, NegativeSpans: h.NegativeSpans, NegativeBuckets: h.Negative,
 		CustomValues: h.CustomValues, CounterResetHint: h.ResetHint,
-	}))
+	})
+	encoded.XXX_unrecognized = negativeZero(histogramSumField, encoded.Sum)
+	s.Histograms = append(s.Histograms, encoded)
+}
+
+// The numbers of some of remote write's fields.
+const (
+	sampleValueField   = 1
+	exemplarValueField = 2
+	histogramSumField  = 3
+)
+
+func sampleOf(t int64, f float64) prompb.Sample {
+	return prompb.Sample{Timestamp: t, Value: f, XXX_unrecognized: negativeZero(sampleValueField, f)}
+}
+
+// negativeZero encodes a field if it is -0, which prompb leaves out. A 0 would be a second value for its time in a store that has the first.
+func negativeZero(field protowire.Number, f float64) []byte {
+	if f != 0 || !math.Signbit(f) {
+		return nil
+	}
+	return protowire.AppendFixed64(protowire.AppendTag(nil, field, protowire.Fixed64Type), math.Float64bits(f))
 }

@@ -26,6 +26,22 @@ func TestNumbersKeepTheirBits(t *testing.T) {
 	})
 }
 
+func TestAWriteKeepsTheSignOfZero(t *testing.T) {
+	var l Line
+	require.NoError(t, json.Unmarshal([]byte(`{"metric":{"__name__":"a"},"timestamps":[1],"values":[-0],"exemplars":[{"timestamp":1,"value":-0}],
+		"points":[{"timestamp":2,"value":-0},{"timestamp":3,"histogram":{"sum":-0}}]}`), &l))
+	var sent, read prompb.WriteRequest
+	_, err := l.AddTo(&sent)
+	require.NoError(t, err)
+	body, err := sent.Marshal()
+	require.NoError(t, err)
+	require.NoError(t, read.Unmarshal(body))
+	s := read.Timeseries[0]
+	for i, f := range []float64{s.Samples[0].Value, s.Samples[1].Value, s.Exemplars[0].Value, s.Histograms[0].Sum} {
+		require.True(t, f == 0 && math.Signbit(f), i)
+	}
+}
+
 func FuzzLine(f *testing.F) {
 	f.Add(`{"metric":{"__name__":"a"},"sender":{"scope":"s"},"timestamps":[1],"values":["stale"],"points":[{"timestamp":2,"histogram":{},"delta":{}}]}`)
 	f.Fuzz(func(t *testing.T, text string) {
