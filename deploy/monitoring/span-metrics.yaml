@@ -1,6 +1,6 @@
 # Span metrics and the service graph, under the names that Tempo's metrics generator gives them. Load this file into each tenant that wants them:
 #   pail rules load --bucket URL --tenant NAME span-metrics.yaml
-# docs/alerting.md says what differs from Tempo. Either group works without the other.
+# docs/traces.md says what differs from Tempo. Either group works without the other.
 #
 # Dashboards expect counters, and TraceQL gives the spans of one interval. So each group works in four steps:
 #
