@@ -799,6 +799,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [waits-4](waits-4-one-groups-failure-passed-for-an-outage.md): one group's lasting failure made the node's other groups wait for senders
 - [waits-5](waits-5-nodes-that-refuse-all-clients.md): rules cannot tell whether all nodes refuse their clients, or only theirs
 - [waits-6](waits-6-a-quick-flap-silences-a-slow-group.md): a bucket that flaps quickly keeps a slow group waiting for senders
+- [waste-1](waste-1-lost-gets-were-sent-again-one-at-a-time.md): gets that an outage had lost were sent again one at a time, and a key that hung passed for a long queue
 - [weights-1](weights-1-a-rollback-left-one-pod.md): `helm rollback` took an autoscaled Deployment to one pod
 - [weights-2](weights-2-a-subquery-loses-a-quiet-series.md): a subquery with `+` or `avg` lost a series of deltas that was quiet
 - [weights-3](weights-3-a-rate-of-many-workers-is-refused.md): a graph of many workers' delta histograms got 422

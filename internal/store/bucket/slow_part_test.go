@@ -163,3 +163,49 @@ func TestGetsNoticeTheReturnOfKeysThatHungForLong(t *testing.T) {
 		})
 	}
 }
+
+// The hedges that the outage has swallowed leave the waste just at its bound, for as long as their calls wait.
+func TestGetsThatAnOutageLostAllEndSoonAfterIt(t *testing.T) {
+	for _, perSecond := range []int{5, 20, 100} {
+		for _, lasts := range []time.Duration{time.Second, 3 * time.Second, 12 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				from := time.Now().Add(10 * time.Second)
+				back, up := from.Add(lasts), distant(20*time.Millisecond)
+				c := newClient(t, serving{serve: func(ctx context.Context) error {
+					if time.Now().After(from) && time.Now().Before(back) {
+						return sleep(ctx, time.Hour)
+					}
+					return up.serve(ctx)
+				}}, bucket.ClientOptions{})
+				var gets sync.WaitGroup
+				for time.Since(back) < 10*time.Second {
+					gets.Go(func() {
+						early := time.Now().Before(back)
+						_, _ = c.Get(t.Context(), "key", bucket.GetOptions{Load: bucket.Segments})
+						if early {
+							assert.Less(t, time.Since(back), 1500*time.Millisecond, "%d a second, for %s", perSecond, lasts)
+						}
+					})
+					time.Sleep(time.Second / time.Duration(perSecond))
+				}
+				gets.Wait()
+			})
+		}
+	}
+}
+
+// A node waits for its zone's readers for twice the QueueTime.
+func TestAKeyThatHangsForEverIsNotTakenForALongQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newClient(t, &slowPart{cost: time.Hour, Bucket: distant(20 * time.Millisecond)}, bucket.ClientOptions{})
+		ctx, cancel := context.WithCancel(t.Context())
+		var hung sync.WaitGroup
+		hung.Go(func() { _, _ = c.Get(ctx, "slow", bucket.GetOptions{Load: bucket.Segments}) })
+		for range 60 {
+			readSteadily(t, []*bucket.Client{c}, 10, 1, "")
+			assert.Less(t, c.QueueTime(), 4*time.Second)
+		}
+		cancel()
+		hung.Wait()
+	})
+}

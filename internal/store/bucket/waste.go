@@ -64,21 +64,19 @@ func (w *waste) noteProbe(overtaken bool) {
 }
 
 // probesApart is about the time that the last probe may spend in a queue, so that there is one at a time.
-// But unless that queue is seen to answer, the keys may be out of reach instead, and their return must be noticed within a few seconds.
-func (w *waste) probesApart() time.Duration {
-	most := maxInFlight * hangTime(0)
-	if within(&w.answered, 2*w.took) {
-		most = max(most, 2*w.took)
-	}
-	return max(hangTime(0), min(w.apart, w.queueTime(), most))
-}
+func (w *waste) probesApart() time.Duration { return max(hangTime(0), min(w.apart, w.queueTime())) }
 
 func (w *waste) isRecent() bool { return time.Since(w.noted) < 2*w.waited }
 
 // queueTime returns how long an attempt may be waiting in the queue of a part of the store.
+// Unless that queue is seen to answer, the keys may be out of reach instead. Their return must be noticed, and other readers asked, within a few seconds.
 func (w *waste) queueTime() time.Duration {
-	if w.isHigh() && w.isRecent() {
-		return 2 * w.waited
+	if !w.isHigh() || !w.isRecent() {
+		return 0
 	}
-	return 0
+	most := maxInFlight * hangTime(0)
+	if within(&w.answered, 2*w.took) {
+		most = max(most, 2*w.took)
+	}
+	return min(2*w.waited, most)
 }
