@@ -16,3 +16,7 @@ A queue that is not seen to answer counts as 3.2 s at most, wherever its time is
 **Tests.** `TestGetsThatAnOutageLostAllEndSoonAfterIt` and `TestAKeyThatHangsForEverIsNotTakenForALongQueue`, in internal/store/bucket.
 
 **What is left.** After a fault that lost 70% of the attempts, the last get ends up to 3 s later, where it took 0.8 s without the bound.
+And while several keys hang for ever, they take most probes. With three of them and five other gets a second, of which 1% were lost, some of those ran into their limit of 20 s. Without the bound none took 0.1 s.
+
+**Tried, and not kept.** Each call got one more attempt once it had waited for the queue's time. Those gets then took 3.3 s at most, but 48 nodes sent a slow part 3,940 requests, which is over their test's limit.
+Allowing it only while no queue answers gave 3,604. But tails then loaded from the slower part in 26 and 29 s, against 23.
