@@ -173,11 +173,10 @@ func (r *runner) noteDelivery(p *pass) {
 	if len(r.to.alertmanagers) > 0 {
 		r.outbox.followClock(s, time.UnixMilli(p.now))
 		s.SenderAt = p.now
-		r.outbox.writeOffUntold(p)
 	} else if p.now-s.SenderAt < giveUpOnAll.Milliseconds() && room && alertBytes(s.Resolved) < maxEndBytes/2 {
 		return // the ends are kept for a node that can send them
 	}
-	r.outbox.note(s, time.UnixMilli(p.now), room)
+	r.outbox.note(p, room)
 	s.dropSuperseded() // the pass may evaluate nothing
 	r.outbox.mu.Lock()
 	defer r.outbox.mu.Unlock()

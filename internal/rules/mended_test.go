@@ -87,7 +87,7 @@ func TestNamesakesThatAreEditedAndSwappedKeepTheirTimers(t *testing.T) {
 func TestAnEndIsSentAfterAlertmanagerWasDownForADay(t *testing.T) {
 	o, now := newOutbox(1), time.UnixMilli(0).Add(30*time.Hour)
 	s := &state{Resolved: []Alert{{FiredAt: 1, ToldAt: 1, ResolvedAt: 2, EndInDoubt: true}}}
-	o.note(s, now, true)
+	o.note(&pass{contents: contents{state: s}, now: now.UnixMilli()}, true)
 	assert.Len(t, s.Resolved, 1)
 }
 

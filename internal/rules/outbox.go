@@ -74,6 +74,8 @@ type receipt struct {
 	doubted bool
 	// untold, unless it is nil, says why the Alertmanager may have told nobody of the alert.
 	untold *loss
+	// onlyEnd says that this node has sent it nothing but the end. That is no word on another that the node has given the alert.
+	onlyEnd bool
 	// owesWhole says that the Alertmanager has forgotten an earlier episode that the alert stands for.
 	owesWhole bool
 }
@@ -159,11 +161,13 @@ func (o *outbox) expectReceipts(a Alert) {
 	}
 }
 
-// note puts in s, which is not committed yet, what has been accepted, and drops the ends
-// that need no more sending. It keeps ends only to repeat them if there is room.
-func (o *outbox) note(s *state, now time.Time, room bool) {
+// note puts in a pass what has been accepted, together with the write-offs that go with that, and drops
+// the ends that need no more sending. It keeps ends only to repeat them if there is room.
+func (o *outbox) note(p *pass, room bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.writeOffUntold(p)
+	s, now := p.state, time.UnixMilli(p.now)
 	told := func(alerts []Alert) {
 		for i := range alerts {
 			o.noteTold(&alerts[i])
@@ -250,7 +254,7 @@ func (o *outbox) restsOnSome(a Alert) bool {
 			continue
 		}
 		for _, others := range o.receipts {
-			if other := others[e]; !other.hasHad() || other.again.IsZero() && other.first.Sub(r.first) >= togetherWithin {
+			if other := others[e]; !other.hasHad() || other.again.IsZero() && r.hadEarlier(other) {
 				return true
 			}
 		}
@@ -355,7 +359,12 @@ func (r *receipt) cameBefore(other *receipt) bool {
 	if r.isHolder() || other.isHolder() {
 		return !other.isHolder()
 	}
-	return r.hasHad() && (!other.hasHad() || other.first.Sub(r.first) >= togetherWithin)
+	return r.hasHad() && (!other.hasHad() || r.hadEarlier(other))
+}
+
+// hadEarlier is cameBefore for two that have both been sent something.
+func (r *receipt) hadEarlier(other *receipt) bool {
+	return other.onlyEnd && !r.onlyEnd || other.first.Sub(r.first) >= togetherWithin
 }
 
 func (r *receipt) isHolder() bool { return r != nil && r.holder }
@@ -400,6 +409,7 @@ func (o *outbox) accepted(by int, alerts []Alert, now time.Time) {
 		}
 		if !r.hasHad() {
 			r.first = now
+			r.onlyEnd = true
 		}
 		if r.lost {
 			r.again = now
@@ -407,6 +417,7 @@ func (o *outbox) accepted(by int, alerts []Alert, now time.Time) {
 		}
 		if a.ResolvedAt == 0 { // it may have rejected the alert before
 			r.untold = nil
+			r.onlyEnd = false
 		}
 		r.lost = false
 		r.last = now

@@ -161,7 +161,7 @@ func TestAStateSaysThatAHoldHasBegunAgainThoughAnotherAlertmanagerHasTheEnd(t *t
 		o.accepted(to, due, now)
 	}
 	s := &state{Resolved: []Alert{a}}
-	o.note(s, now, true)
+	o.note(&pass{contents: contents{state: s}, now: now.UnixMilli()}, true)
 	assert.Equal(t, now.UnixMilli(), s.Resolved[0].ToldAt)
 }
 

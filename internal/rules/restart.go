@@ -17,7 +17,7 @@ import (
 // sendUnlessRestarted sends alerts, unless the Alertmanager has forgotten one whose end is among them. Others are then due.
 func (r *runner) sendUnlessRestarted(ctx context.Context, p parcel) error {
 	to, alerts, m := p.to, p.alerts, r.to.alertmanagers[p.to]
-	ends := r.outbox.youngEnds(to, alerts, r.latestNow())
+	ends := r.outbox.notLost(to, r.outbox.youngEnds(to, alerts, r.latestNow()))
 	lost, sure := r.findRestart(ctx, to, ends)
 	if lost || !sure && m.HidesItsStart() && r.outbox.doubtInherited(to, r.orphans(ends), r.latestNow()) {
 		return nil
@@ -117,11 +117,21 @@ func (o *outbox) youngEnds(to int, due []Alert, now time.Time) (ends []Alert) {
 	defer o.mu.Unlock()
 	for _, a := range due {
 		r := o.receipts[to][a.episode()]
-		if a.ResolvedAt != 0 && r != nil && !r.lost && o.mayForget(to, a, cmp.Or(r.last, now)) {
+		if a.ResolvedAt != 0 && r != nil && o.mayForget(to, a, cmp.Or(r.last, now)) {
 			ends = append(ends, a)
 		}
 	}
 	return ends
+}
+
+// notLost returns some alerts without those that an Alertmanager is already taken to have forgotten.
+func (o *outbox) notLost(to int, alerts []Alert) []Alert {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.DeleteFunc(alerts, func(a Alert) bool {
+		r := o.receipts[to][a.episode()]
+		return r == nil || r.lost
+	})
 }
 
 // inherited returns the young firing alerts that only another node may have sent to an Alertmanager, and that it has not been asked about.

@@ -185,3 +185,90 @@ func TestAnAlertmanagerThatStaysDownCostsOneStateMore(t *testing.T) {
 		assert.EqualValues(r.t, 61, commits.Load())
 	})
 }
+
+// twoTakeovers has three nodes in turn send an alert from 10 s to 60 s to two Alertmanagers. The second node finds that both
+// may have forgotten it, the one called "quick" a moment before the other, and dies while it holds the alert there again.
+type twoTakeovers struct {
+	// The other Alertmanager takes lag over each request with this method.
+	method         string
+	lag, readTakes time.Duration
+	// The first node dies after this many seconds, before the alert ends or while its end is under way.
+	killed int
+}
+
+// slowToCatchUp is a Backend whose strong reads take time.
+type slowToCatchUp struct {
+	Backend
+	takes time.Duration
+}
+
+func (b slowToCatchUp) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
+	if q.Consistency == signal.Strong {
+		time.Sleep(b.takes)
+	}
+	return b.Backend.Read(ctx, q, run)
+}
+
+func eachTwoTakeovers(t *testing.T, test func(*rig, twoTakeovers)) {
+	for _, method := range []string{http.MethodGet, http.MethodPost} {
+		for _, lag := range []time.Duration{50, 300, 900} {
+			for _, c := range []twoTakeovers{{killed: 55}, {killed: 64}, {killed: 55, readTakes: time.Second}, {killed: 64, readTakes: time.Second}} {
+				c.method, c.lag = method, lag*time.Millisecond
+				t.Run(fmt.Sprint(c.method, c.lag, c.readTakes, c.killed), func(t *testing.T) { withRig(t, func(r *rig) { test(r, c) }) })
+			}
+		}
+	}
+}
+
+func (c twoTakeovers) play(r *rig, way func(t0 time.Time) http.RoundTripper) (t0 time.Time) {
+	t0 = r.load(hot)
+	r.heatFor(t0, 50)
+	start := func() (kill func()) {
+		node := r.newRuler()
+		node.store = store{slowToCatchUp{r, c.readTakes}}
+		node.Alertmanagers = nil
+		for _, host := range []string{"quick", "slow"} {
+			m, err := alertmanager.New("http://" + host)
+			require.NoError(r.t, err)
+			node.Alertmanagers = append(node.Alertmanagers, m.Through(proxy{r, func(request *http.Request) (*http.Response, error) {
+				if since := time.Since(t0); since > 56*time.Second && since < 70*time.Second {
+					<-request.Context().Done()
+					return nil, errDown
+				} else if host == "slow" && request.Method == c.method {
+					time.Sleep(c.lag)
+				}
+				return way(t0).RoundTrip(request)
+			}}))
+		}
+		return r.run(node)
+	}
+	kill := start()
+	until(t0, c.killed)
+	kill()
+	until(t0, 75)
+	r.take()
+	kill = start()
+	until(t0, 85)
+	kill()
+	start()
+	until(t0, 900)
+	return t0
+}
+
+func TestAnEndThatOnlyALateAlertmanagerHasTakenLosesNoWriteOff(t *testing.T) {
+	eachTwoTakeovers(t, func(r *rig, c twoTakeovers) {
+		r.noUptime.Store(true)
+		r.allowBlind(reasonHidden)
+		t0 := c.play(r, func(time.Time) http.RoundTripper { return r })
+		assert.True(r.t, r.wasBlindAt(plus(t0, 10)) && r.wasBlindAt(plus(t0, 59)))
+	})
+}
+
+func TestAnEndThatOnlyALateAlertmanagerHasTakenCutsNoHoldShort(t *testing.T) {
+	eachTwoTakeovers(t, func(r *rig, c twoTakeovers) {
+		c.play(r, func(t0 time.Time) http.RoundTripper { return restarting{rig: r, down: plus(t0, 56), up: plus(t0, 70)} })
+		got := slices.DeleteFunc(slices.Concat(r.take(), r.ends), func(s sent) bool { return s.from != "quick" })
+		slices.SortStableFunc(got, func(a, b sent) int { return a.at.Compare(b.at) })
+		assert.GreaterOrEqual(r.t, longestFiring(got), 50*time.Second-time.Millisecond)
+	})
+}

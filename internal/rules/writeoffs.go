@@ -243,10 +243,8 @@ func (o *outbox) noteUntold(to int, alerts []Alert, why *loss) {
 	}
 }
 
-// writeOffUntold writes off the episodes of those alerts so far. It must come before the pass drops the ends that were accepted.
+// writeOffUntold writes off the episodes of those alerts so far. The outbox's lock is held until the pass has their receipts too.
 func (o *outbox) writeOffUntold(p *pass) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
 	for _, a := range append(p.state.firing(), p.state.Resolved...) {
 		for _, receipts := range o.receipts {
 			r := receipts[a.episode()]
