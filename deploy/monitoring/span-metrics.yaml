@@ -10,12 +10,14 @@
 #      out the intervals from before this file was loaded.
 #   4. Each counter starts at 0, and adds the previous "new" to itself. It ends 15 minutes after its last "new".
 #
+# The groups are aligned, so that renaming one, or the file, does not shift the intervals.
 # To add a label, add its field to every "by" of the group. If you change the interval, change every 15s with it.
 # Either edit miscounts some spans for the next 15 minutes, since "second" is then compared with a "first" of another shape.
 # To avoid that, give "evaluated" a new name in the same edit, which only leaves out the late spans of that time.
 groups:
   - name: span-metrics
     interval: 15s
+    align_evaluation_time_on_interval: true
     rules:
       - record: spans:evaluated
         expr: vector(1)
@@ -56,6 +58,7 @@ groups:
   # A call is a server's or a consumer's span whose parent is a client's or a producer's. It has failed if either has.
   - name: service-graph
     interval: 15s
+    align_evaluation_time_on_interval: true
     rules:
       - record: calls:evaluated
         expr: vector(1)

@@ -1,10 +1,12 @@
 package rules
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -256,4 +258,35 @@ func TestTheShippedSpanMetricsAreCountersThatCountEachSpanOnce(t *testing.T) {
 		until(t0, 2200)
 		assert.Empty(r.t, r.values(`{__name__=~"traces_.+"}`), "idle series end")
 	})
+}
+
+// Spans come unevenly and on time, so a counter is exact only if the evaluations before and after an edit tile the time.
+func TestTheShippedSpanMetricsCountEachSpanOnceAcrossEdits(t *testing.T) {
+	text, err := os.ReadFile("../../deploy/monitoring/span-metrics.yaml")
+	require.NoError(t, err)
+	text, _, _ = bytes.Cut(text, []byte("  # A call is"))
+	for name, edit := range map[string]map[string][]byte{
+		"a rule is added":      {"f": append(slices.Clone(text), "      - {record: other, expr: vector(1)}\n"...)},
+		"the group is renamed": {"f": bytes.Replace(text, []byte("name: span-metrics"), []byte("name: spans"), 1)},
+		"the file is renamed":  {"f": nil, "other": text},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				random := rand.New(rand.NewPCG(3, 4))
+				loadFile(r, string(text))
+				t0 := time.Now()
+				r.start()
+				for trace := range uint64(100) {
+					s := testSpan{trace: trace, service: "web", start: plus(t0, 20+random.IntN(150)), lasts: time.Second}
+					time.AfterFunc(time.Until(plus(s.start, 2)), func() { r.span(s) })
+				}
+				until(t0, 120)
+				require.NoError(r.t, r.library.Change(r.t.Context(), tenant, edit))
+				for _, second := range []int{300, 1200} {
+					until(t0, second)
+					assert.Equal(r.t, []float64{100}, r.values("sum(traces_spanmetrics_calls_total)"), "after %d s", second)
+				}
+			})
+		})
+	}
 }
