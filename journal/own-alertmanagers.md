@@ -25,7 +25,7 @@ Such an Alertmanager may be run by the tenant, so its redirects are not followed
 | A state names a later setting than its policy | It sends nothing. The rules say `undelivered` |
 | The store was restored | The same, or the drill in the manual would page the tenants |
 
-Sending nothing at all while the policy cannot be read was rejected: in an outage of the bucket every alert would expire, and none would say that Pail is blind. Making an exception for stores that have no such setting was rejected too, since the first setting is the one that moves alerts out of the shared Alertmanager. The price is that every store's new pages wait while that one object cannot be read.
+Sending nothing at all while the policy cannot be read was rejected: in an outage of the bucket every alert would expire, and none would say that Pail is blind. Making an exception for stores that have no such setting was rejected too, since the first setting is the one that moves alerts out of the shared Alertmanager. But then every store's new pages waited while that one object could not be read, so [the exception was made after all](bugs/routing-2-a-policy-that-is-lost-or-unread.md).
 
 A removal leaves its time in the policy. That tells it from a policy that a repair has reset, or that an older command has written without the field.
 
@@ -37,4 +37,4 @@ A tenant lists and ends only the silences that have its matcher and whose author
 
 ## What is left open
 
-After a reset, a group that has no state yet goes to the nodes' Alertmanager, unless its node has seen another group of the tenant. A node of an earlier build of format 5 knows nothing of the setting.
+A node that cannot read the policy sends to the nodes' Alertmanager until it has read a store's first setting. A node of an earlier build of format 5 knows nothing of the setting.

@@ -139,7 +139,7 @@ func (c *rulesLoadCommand) prospects(ctx context.Context, client *bucket.Client)
 		return nil, "", err
 	}
 	policy, err := access.Load(ctx, client)
-	if own := policy.Alertmanagers[c.Tenant]; own.Suspended {
+	if own := policy.AlertmanagersOf(c.Tenant); own.Suspended {
 		undelivered = rules.SettingLost
 	} else if len(own.URLs) == 0 {
 		undelivered = rules.Undelivered(cat.Roster())

@@ -18,9 +18,11 @@ type Alertmanagers struct {
 	// Since is when they were set, in Unix milliseconds, and rises with each change. It outlasts the
 	// URLs, so that a policy which has lost the setting can be told from one in which it was taken back.
 	Since int64 `json:"since"`
-	// Suspended says that the setting is from a backup, and that nobody is told until it is made again. A drill must not page.
+	// Suspended says that the setting is from a backup or an old copy of the policy, or is lost, and that nobody is told until it is made again. A drill must not page.
 	Suspended bool `json:"suspended,omitempty"`
 }
+
+func (a Alertmanagers) isOwn() bool { return len(a.URLs) > 0 || a.Suspended }
 
 // ParseAlertmanager checks a base URL. Its error does not repeat that, since it may hold a secret.
 func ParseAlertmanager(base string) (*url.URL, error) {
@@ -79,7 +81,7 @@ func (p *Policy) SetAlertmanagers(tenant string, urls []string, now time.Time) e
 
 func (p *Policy) suspendAlertmanagers() {
 	for tenant, set := range p.Alertmanagers {
-		set.Suspended = len(set.URLs) > 0
+		set.Suspended = set.isOwn()
 		p.Alertmanagers[tenant] = set
 	}
 }
@@ -89,10 +91,47 @@ func (p *Policy) Suspended() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.Alertmanagers)), func(tenant string) bool { return !p.Alertmanagers[tenant].Suspended })
 }
 
-// Alertmanagers returns those that were set for a tenant, as far as the node knows.
-func (g *Guard) Alertmanagers(tenant string) Alertmanagers {
-	return g.view.Load().Alertmanagers[tenant]
+// Each setting revokes where the tenant's alerts went before. The revocations outlast the policy, and so tell a setting that is lost from none.
+func settingFingerprint(tenant string) uint64 {
+	return fingerprintOf([]string{"alertmanagers", tenant})
 }
 
-// Current reports whether the node's copy has every change that a command has finished. It may wait a moment for a read that is due.
-func (g *Guard) Current() bool { return g.leased() }
+// noteSettings adds a revocation for each setting that is new since the last version, or that an earlier build has made.
+func (p *Policy) noteSettings(before map[string]Alertmanagers) {
+	made := revocations{}
+	for tenant, set := range p.Alertmanagers {
+		if key := settingFingerprint(tenant); set.Since != before[tenant].Since || p.revoked[key] == 0 {
+			made[key] = p.Version
+		}
+	}
+	p.revoked = made.join(p.revoked)
+}
+
+// suspendRevoked suspends the settings that a later one has replaced.
+func (p *Policy) suspendRevoked(revoked func(fingerprint uint64) bool) {
+	p.Alertmanagers = maps.Clone(p.Alertmanagers)
+	for tenant, set := range p.Alertmanagers {
+		set.Suspended = set.Suspended || revoked(settingFingerprint(tenant))
+		p.Alertmanagers[tenant] = set
+	}
+}
+
+// AlertmanagersOf returns a tenant's setting. One that the policy has lost is suspended.
+func (p *Policy) AlertmanagersOf(tenant string) Alertmanagers {
+	set, there := p.Alertmanagers[tenant]
+	if !there && len(p.revoked) > 0 {
+		set.Suspended = p.revoked[settingFingerprint(tenant)] > 0
+	}
+	return set
+}
+
+// Alertmanagers returns those that were set for a tenant, as far as the node knows.
+func (g *Guard) Alertmanagers(tenant string) Alertmanagers {
+	return g.view.Load().AlertmanagersOf(tenant)
+}
+
+// Current reports whether new alerts may go where the node's copy says. It may wait a moment for a read that is due.
+// An old copy will do if it gives no tenant its own, so that a store without any pages whatever becomes of its policy.
+func (g *Guard) Current() bool {
+	return g.leased() || !slices.ContainsFunc(slices.Collect(maps.Values(g.view.Load().Alertmanagers)), Alertmanagers.isOwn)
+}

@@ -186,7 +186,7 @@ func (g *Guard) mayBeRestored(p Policy) bool {
 // keepRevoked holds a policy against the stored revocations and the last one's. If a restore has taken those back too, it stores them again.
 func (g *Guard) keepRevoked(ctx context.Context, p *Policy, last Policy) error {
 	p.revoked = p.revoked.join(last.revoked)
-	if !p.LetsIn() && maps.Equal(p.revoked, p.listed) {
+	if isFirst := g.confirmed.Load() == nil; !isFirst && !p.LetsIn() && maps.Equal(p.revoked, p.listed) {
 		return nil
 	}
 	lacks, err := p.dropRevoked(ctx, g.client)
@@ -213,7 +213,7 @@ func (g *Guard) confirmOpen(ctx context.Context, p Policy, etag string) (Policy,
 func (g *Guard) shutIfOutdated(ctx context.Context, known Policy) error {
 	m, err := readMark(ctx, g.client)
 	if err == nil && m.outdates(known) {
-		g.adopt(Policy{Authentication: true}, "")
+		g.adopt(Policy{Authentication: true, Alertmanagers: known.Alertmanagers, revoked: known.revoked}, "")
 	}
 	return err
 }

@@ -297,7 +297,7 @@ func Load(ctx context.Context, client *bucket.Client) (Policy, error) {
 	if lost && err == nil {
 		err = commit.Damage(Key, errLost)
 	}
-	if p.LetsIn() && err == nil {
+	if err == nil {
 		_, err = p.dropRevoked(ctx, client)
 	}
 	return p, err
@@ -329,11 +329,12 @@ func Change(ctx context.Context, client *bucket.Client, change func(*Policy) err
 			p.Salt = make([]byte, saltBytes)
 			_, _ = rand.Read(p.Salt) // it never fails
 		}
-		before, groupsBefore := slices.Clone(p.Credentials), p.groupFingerprints()
+		before, groupsBefore, settingsBefore := slices.Clone(p.Credentials), p.groupFingerprints(), maps.Clone(p.Alertmanagers)
 		if err := errors.Join(change(&p), p.check()); err != nil {
 			return p, err
 		}
 		p.noteRevoked(before, groupsBefore)
+		p.noteSettings(settingsBefore)
 		_, err = client.Put(ctx, Key, p.encode(), bucket.Condition{IfAbsent: etag == "", IfMatch: etag})
 		if errors.Is(err, bucket.ErrConflict) {
 			continue

@@ -11,7 +11,7 @@ import (
 
 // Reset replaces a policy that is lost or corrupt with one that asks for
 // credentials and has none, since nothing can show whom the old one let in.
-// It leaves a sound policy alone.
+// It keeps the revocations, so that tenants' Alertmanagers are suspended. It leaves a sound policy alone.
 func Reset(ctx context.Context, client *bucket.Client) error {
 	object, err := client.Get(ctx, Key, bucket.GetOptions{})
 	if err == nil {
@@ -25,7 +25,11 @@ func Reset(ctx context.Context, client *bucket.Client) error {
 	if err != nil {
 		return err
 	}
-	p := Policy{Version: m.version + 1, Authentication: true, Salt: make([]byte, saltBytes), Credentials: []Credential{}}
+	revoked, _, err := readRevoked(ctx, client)
+	if err != nil {
+		return err
+	}
+	p := Policy{Version: max(m.version, revoked.latest()) + 1, Authentication: true, Salt: make([]byte, saltBytes), Credentials: []Credential{}, revoked: revoked}
 	if err := putMark(ctx, client, p.Version); err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ const revokedKey = "revoked"
 var revokedFormat = wire.Format{Magic: "PailRevoked", Version: 1}
 
 // revocations gives the version of the policy that last removed each credential, by the start of its hash.
-// It also has the groups and issuers, by their fingerprints.
+// It also has the groups, the issuers and the tenants' settings of Alertmanagers, by their fingerprints.
 // They only grow. A policy that lists a revocation and has that credential has added it again.
 type revocations map[uint64]uint64
 
@@ -80,7 +80,7 @@ func (p *Policy) noteRevoked(before []Credential, groupsBefore []uint64) {
 }
 
 // dropRevoked takes out the credentials, groups and issuer of whose last revocation the stored policy did not know, since it stems from an old copy.
-// It reports whether the object at revokedKey lacks any revocation.
+// It suspends such Alertmanagers, and reports whether the object at revokedKey lacks any revocation.
 func (p *Policy) dropRevoked(ctx context.Context, client *bucket.Client) (lacks bool, err error) {
 	stored, _, err := readRevoked(ctx, client)
 	p.revoked = stored.join(p.revoked)
@@ -90,6 +90,7 @@ func (p *Policy) dropRevoked(ctx context.Context, client *bucket.Client) (lacks 
 	if p.Issuer != nil && revoked(issuerFingerprint(p.Issuer)) {
 		p.Issuer = nil
 	}
+	p.suspendRevoked(revoked)
 	return !maps.Equal(stored, p.revoked), err
 }
 

@@ -17,7 +17,7 @@ import (
 //   - A runner that takes over the state of an earlier one forgets those receipts, and so announces all that is not over.
 //   - A node that finds a later one has an old policy, or one that has lost the setting. It sends nothing until the policy catches up.
 //
-// While a node cannot read the policy it cannot rule a change out, so it tells an Alertmanager only of the alerts that this has had.
+// While a node cannot read the policy it cannot rule a change out. If any tenant has its own, it then tells an Alertmanager only of the alerts that this has had.
 
 // Policy is the part of the access policy that says where alerts go.
 type Policy interface {
@@ -30,7 +30,7 @@ type Policy interface {
 var errWithheld = errors.New("this node cannot read the access policy, so it does not know which Alertmanager is the tenant's")
 
 // SettingLost says why a tenant that has had its own Alertmanager has none.
-const SettingLost = "nobody is told of alerts, since the access policy has lost the tenant's Alertmanager, as it does in a restore: set it again with `pail access alertmanager`"
+const SettingLost = "nobody is told of alerts, since the access policy has lost the tenant's Alertmanager, as it does in a restore or a repair: set it again with `pail access alertmanager`"
 
 // destination is where one tenant's alerts go.
 type destination struct {
@@ -108,7 +108,7 @@ func (r *Ruler) Undelivered(tenant string) string {
 	return Undelivered(r.Members.Roster())
 }
 
-// isSure reports whether the node can rule out a change of any tenant's Alertmanagers.
+// isSure reports whether the node may send new alerts where its copy of the policy says.
 func (r *Ruler) isSure() bool { return r.Policy == nil || r.Policy.Current() }
 
 func (r *Ruler) policyChanged() <-chan struct{} {

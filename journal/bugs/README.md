@@ -609,6 +609,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [RES-9](res-9-late-alert-missed-a-new-node.md): PailRulesLate did not fire when a new node left evaluations out
 - [restores-1](restores-1-a-frozen-nodes-record.md): a frozen old node can damage a store that was restored onto its prefix
 - [review-1](review-1-a-count-of-one-pod.md): a count of one pod makes later counts count a retried write twice
+- [routing-1](routing-1-an-end-that-spoke-for-another-alertmanager.md): one Alertmanager's receipt of an end spoke for another that still held the alert
+- [routing-2, routing-3](routing-2-a-policy-that-is-lost-or-unread.md): a lost policy sent a tenant's alerts to the shared Alertmanager, and an unread one stopped all pages
+- [routing-4](routing-4-a-renamed-file-counted-spans-twice.md): renaming the file of span metrics, or one of its groups, counted spans twice
 - [RUL-1, PRO-2](rul-1-alerts-on-another-groups-series.md): after an outage, an alert on a series that another group records was never raised
 - [RUL-10](rul-10-a-redirect-counted-as-delivery.md): a redirect in front of Alertmanager counted as delivery
 - [RUL-11](rul-11-a-lost-index.md): a missing `rules/index` was taken for a store without rules
