@@ -23,7 +23,7 @@ Logs could be read as of a cursor, but rows from earlier formats have no origin,
 
 | What ends a snapshot | What an export does |
 |---|---|
-| The time limit of 2 minutes | The limit is for each round of scans |
+| The time limit of 2 minutes | The limit begins anew with each round of scans, and each piece that the client takes |
 | A hold runs out | Every 3 s the read sends each shard a scan without a body, which renews the hold for a minute |
 | The sweeper, 45 s after a merge | The read counts as a running scan, for an hour at most, since those blocks may have deleted rows |
 | A shard moves | The read stays with the node that has the hold, whose replica lives on while it is scanned |

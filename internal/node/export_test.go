@@ -229,6 +229,23 @@ func TestAnExportKeepsItsSnapshotForLongerThanAQueryWhileItsBlocksAreMergedAndIt
 	})
 }
 
+func TestAnExportLastsWhileItsClientReadsAndNotOnceThatHasStopped(t *testing.T) {
+	forEachSignal(t, func(r *rig, s client.Selection, before []string, _ func() oddWrite) {
+		r.pageBytes.Store(8 << 20) // so that one page takes many minutes
+		steady := &dawdler{meanwhile: func(int) { time.Sleep(45 * time.Second) }}
+		_, err := r.pail().Export(r.Context(), s, steady)
+		require.NoError(r, err)
+		r.same(before, exporttest.Rows(r, steady.text.Bytes()), "the export")
+
+		_, _, err = r.exportSlowly(s, func(piece int) {
+			if piece == 1 {
+				time.Sleep(125 * time.Second)
+			}
+		})
+		require.ErrorIs(r, err, export.ErrCut)
+	})
+}
+
 // loseSnapshot ends the nodes that hold it, once later rows are in blocks.
 func (r *rig) loseSnapshot(draw func() oddWrite) {
 	draw().send(r)

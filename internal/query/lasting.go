@@ -24,7 +24,7 @@ const (
 	spareFor = time.Hour
 )
 
-// lease is what a read that lasts has in place of a deadline. Its time begins anew with each round of scans.
+// lease is what a read that lasts has in place of a deadline. Its time begins anew with each round of scans, and each piece that its client takes.
 type lease struct {
 	ctx     context.Context
 	holds   keys.Range
@@ -105,7 +105,10 @@ func (l *lease) holderOf(s *session, r keys.Range) *shard.Holder {
 	return holder.(*shard.Holder)
 }
 
-// Contents implements signal.Lister.
+// Moved implements signal.Lasting.
+func (s *session) Moved() { s.lease.move() }
+
+// Contents implements signal.Lasting.
 func (s *session) Contents(r keys.Range) (all []signal.Contents) {
 	tenant := signal.TenantOf(s.request.Tenant)
 	for _, b := range s.cp.BlocksIn(s.request.Kind, r) {

@@ -12,8 +12,10 @@ import (
 // Stretch is a span of time in a signal's own unit. Both ends are included.
 type Stretch struct{ First, Last int64 }
 
-// Lister is a Scanner that knows where its rows lie.
-type Lister interface {
+// Lasting is the Scanner of a query that Lasts.
+type Lasting interface {
+	// Moved says that the client has taken more of the answer, so that the time limit begins anew.
+	Moved()
 	// Contents describes the blocks that may hold its rows of some keys.
 	Contents(keys.Range) []Contents
 }

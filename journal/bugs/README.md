@@ -342,6 +342,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [expiry-1](expiry-1-rows-outlive-a-short-retention.md): rows and alerts' state outlive a tenant's shorter retention
 - [export-1](export-1-an-export-outlives-its-credential.md): an export outlives its credential
 - [export-2](export-2-a-broken-line-and-a-zero.md): an import took a file with a broken line, and dropped the sign of zero
+- [export-5](export-5-a-slow-reader-is-cut-off.md): an export was cut off though its client kept reading
 - [fifth-1](fifth-1-a-tail-repeats-a-write-after-a-lift.md): a live tail repeated the lines of a write that was sent again after a lift
 - [fifth-2](fifth-2-the-default-query-size-stops-rules.md): the default query size kept rules from their states
 - [fifth-4](fifth-4-a-standing-deletion-stops-sql.md): while a trace's deletion stood, the SQL views failed most of the time

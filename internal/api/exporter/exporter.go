@@ -91,11 +91,12 @@ func (r *reply) mayGoOn(failure error) bool {
 
 // run is called again, with a newer snapshot, if it fails for want of its own.
 func (r *reply) run(ctx context.Context, scanner signal.Scanner) error {
+	read := scanner.(signal.Lasting)
 	switch {
 	case r.broken != nil:
 		return r.broken
 	case !r.out.begun:
-		r.pager = r.begin(scanner.(signal.Lister).Contents(*r.query.Lasts), pageBytes(ctx))
+		r.pager = r.begin(read.Contents(*r.query.Lasts), pageBytes(ctx))
 		r.snapshots = 1
 	case r.pager.Done():
 	case !r.keepGoing:
@@ -103,7 +104,7 @@ func (r *reply) run(ctx context.Context, scanner signal.Scanner) error {
 	default:
 		r.snapshots++
 	}
-	r.out.ctx = ctx
+	r.out.ctx, r.out.moved = ctx, read.Moved
 	for !r.pager.Done() {
 		sched.Pause(ctx) // since this may wait for an issuer's keys
 		if err := cmp.Or(r.allowed(), sched.Yield(ctx)); err != nil {

@@ -18,6 +18,7 @@ const silence = 10 * time.Second
 type output struct {
 	w     http.ResponseWriter
 	ctx   context.Context // of the read that is under way, if one is
+	moved func()          // tells that read of progress
 	kind  signal.Kind
 	lines export.Writer
 	begun bool
@@ -25,7 +26,7 @@ type output struct {
 }
 
 func newOutput(w http.ResponseWriter, kind signal.Kind) *output {
-	o := &output{w: w, kind: kind, sent: time.Now()}
+	o := &output{w: w, kind: kind, sent: time.Now(), moved: func() {}}
 	o.lines.To = toClient{o}
 	return o
 }
@@ -74,6 +75,7 @@ func (c toClient) Write(piece []byte) (int, error) {
 	}
 	_ = control.Flush() // the next write meets the same error
 	c.sent = time.Now()
+	c.moved()
 	_ = sched.Yield(c.ctx) // if the read has ended, its next page says so, and this one is left whole
 	return len(piece), nil
 }
