@@ -333,7 +333,10 @@ var timeOfAsking = regexp.MustCompile(`"(min|max)Time":\d+`)
 
 const exportPath = "/api/v1/export"
 
-func answerOf(e check.Exchange, body []byte) string {
+func (m *naiveStore) answerOf(path string, e check.Exchange, body []byte) string {
+	if strings.HasPrefix(path, exportPath) && e.Status == http.StatusOK { // its lines follow from the tenant's name, and from its blocks
+		body = []byte(strings.Join(exporttest.Rows(m.t, body), "\n"))
+	}
 	return fmt.Sprintln(e.Status, timeOfAsking.ReplaceAllString(string(body), ""))
 }
 
@@ -345,10 +348,7 @@ func (m *naiveStore) answers(h *Host, tenant string) map[string]string {
 	start := func(method string, r check.Request) {
 		awaited[r.Path] = meanwhile(func() string {
 			e, _, body := m.insist(h, tenant, method, r)
-			if strings.HasPrefix(r.Path, exportPath) && e.Status == http.StatusOK { // its lines follow from the tenant's name, and from its blocks
-				body = []byte(strings.Join(exporttest.Rows(m.t, body), "\n"))
-			}
-			return answerOf(e, body)
+			return m.answerOf(r.Path, e, body)
 		})
 	}
 	start(http.MethodPost, check.Request{Path: "/api/v1/read", Header: http.Header{"Content-Type": {api.Protobuf}}, Body: s2.EncodeSnappy(nil, body)})

@@ -219,7 +219,7 @@ func TestHazard38ADeletionRacesARetryAFlushAMergeACacheAndAPausedNode(t *testing
 		}
 		for _, path := range m.questions() {
 			e, _, body := s.insist(door, "default", http.MethodGet, check.Request{Path: path, Header: http.Header{api.HeaderConsistency: {"bounded"}, api.HeaderToken: tokens}})
-			require.Equal(t, want[path], answerOf(e, body), "with the writes' tokens: %s", path)
+			require.Equal(t, want[path], m.answerOf(path, e, body), "with the writes' tokens: %s", path)
 		}
 	})
 }
@@ -239,7 +239,7 @@ func TestAReplicaWithAnOldCheckpointShowsNoDeletedRow(t *testing.T) {
 		for _, path := range m.questions() {
 			e, _, body := s.Client.Do(s.life, blind.Door(), http.MethodGet, check.Request{Path: path, Header: http.Header{api.HeaderConsistency: {"strong"}}})
 			if !e.RetryAfter {
-				require.Equal(t, want[path], answerOf(e, body), path)
+				require.Equal(t, want[path], m.answerOf(path, e, body), path)
 			}
 		}
 	})
