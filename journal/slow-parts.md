@@ -53,6 +53,7 @@ Before, over half of the part's calls ran into their limit of 20 s. With no slow
 - **That was not enough after a larger burst,** where it stayed at 817 ms. The part's answers had come last, and had taught each node that a get is late after 15 s. Without those answers, both cases have 109 ms.
 - **Puts had the same bound, and keys that hung were taken for a queue.** After 38 s without `commits/`, a drain did not notice the store's return within 5 s, and lost a buffered write. A test of the ingester showed it.
   Puts now have no such bound. For gets, probes were then kept at most 3.2 s apart, but 48 nodes sent the part 4,153 requests. So they are further apart only while the queue is seen to answer, which gave 3,590. The tables are from before this step.
+- **The bound slowed the resends after an outage,** and a key that hung still passed for a long queue: [waste-1](bugs/waste-1-lost-gets-were-sent-again-one-at-a-time.md).
 
 ## What is left
 

@@ -6,6 +6,7 @@ Status: fixed
 
 **How it showed.** In virtual time, a store lost all gets for 12 s. At 20 gets a second, the last of them ended 5 s after its return, where that had taken 0.13 s.
 And while one key hung, `Client.QueueTime` rose to 40 s, so the node would have waited 80 s before it read past a reader.
+Both were measured on the bucket's client alone. Two whole query nodes that lost their gets for 4 to 45 s answered within about a second, with the bound, with the fix and with neither.
 
 **Cause.** The first four hedges of an outage count as wasted until their calls end. So each resend passed the bound, which forfeited the resends that the successful ones had earned.
 The time of a queue was bounded only where it spaces the probes.
