@@ -3,6 +3,7 @@ package rules
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -284,4 +285,58 @@ func TestASuspendedSettingSendsNothingUntilItIsMadeAgain(t *testing.T) {
 		until(t0, 61)
 		assert.Equal(r.t, []string{"red Hot true"}, b.heard("own"))
 	})
+}
+
+// A span fails every 2 s, and each is an alert of its own. The rule is edited twice, and its Alertmanager changes and its node dies at about the same time.
+func TestNoSpanIsMissedWhileARuleMovesAndItsAlertmanagerChanges(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			withSwitchboard(t, func(r *rig, b *switchboard, policy *policyCopy) {
+				random := rand.New(rand.NewPCG(seed, 5))
+				edit := func() {
+					const rule = `{alert: Failed, expr: "{} | count_over_time() by (.http.code) > 0"}`
+					names := oneOf(random, []string{"g", "h"}, []string{"h", "g"})
+					groups := []string{groupWith(names[0], oneOf(random, 10, 25, 60), oneOf(random, 0, 0, 30), rule), groupWith(names[1], 10, 0, bystander)}
+					text := ruleFile(groups[:1+random.IntN(2)]...)
+					r.t.Log(time.Now(), text)
+					assert.NoError(r.t, r.library.Change(r.t.Context(), tenant, map[string][]byte{"f": []byte(text)}))
+				}
+				policy.set(r, tenant, "http://old")
+				edit()
+				t0, kill := time.Now(), r.run(b.node(policy))
+				const spans = 70
+				for i := range spans {
+					time.AfterFunc(time.Duration(110+2*i)*time.Second, func() { r.span(testSpan{trace: uint64(i), service: "shop", start: time.Now(), code: i}) })
+				}
+				var toOld int
+				steps := []func(){edit, edit, func() { kill(); r.run(b.node(policy)) }, func() { policy.set(r, tenant, "http://new"); toOld = len(b.sentTo("old")) }}
+				until(t0, 140)
+				for _, i := range random.Perm(len(steps)) {
+					time.Sleep(oneOf[time.Duration](random, 1, 700, 4000, 31000) * time.Millisecond)
+					steps[i]()
+				}
+				until(t0, 700)
+				paged, lastWord := map[string]bool{}, map[string]sent{}
+				for _, s := range slices.Concat(b.sentTo("old"), b.sentTo("new")) {
+					paged[s.Labels.Get("http_code")] = paged[s.Labels.Get("http_code")] || s.firing()
+				}
+				for _, s := range b.sentTo("new") {
+					lastWord[s.Labels.Get("http_code")] = s
+				}
+				var missed, unended []int
+				for i := range spans {
+					if !paged[fmt.Sprint(i)] {
+						missed = append(missed, i)
+					} else if lastWord[fmt.Sprint(i)].firing() {
+						unended = append(unended, i)
+					}
+				}
+				assert.Empty(r.t, missed, "missed")
+				assert.Empty(r.t, unended, "unended")
+				assert.Len(r.t, b.sentTo("old"), toOld)
+				assert.Empty(r.t, b.heard("shared"))
+			})
+		})
+	}
 }

@@ -215,3 +215,29 @@ func TestARuleEndsNoSeriesOfOneThatMovedThroughItsGroup(t *testing.T) {
 		})
 	}
 }
+
+// The new group's time may fall between the edit and the node's next poll. Each line is in the window of just one evaluation.
+func TestARuleThatMovesMissesNoRowThatItsNewGroupHasOverrun(t *testing.T) {
+	const rule = `{alert: Logged, expr: 'sum by (n) (count_over_time({service_name="shop"} | logfmt [10s])) > 0'}`
+	const one, two = "{record: one, expr: vector(1)}", "{record: two, expr: vector(2)}"
+	for second := range 10 {
+		t.Run(fmt.Sprint(second), func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := loadFile(r, ruleFile(groupWith("g", 10, 0, one+", "+rule), groupWith("h", 10, 0, two)))
+				r.start()
+				var want, got []string
+				for i := 20; i < 50; i++ {
+					want = append(want, fmt.Sprint(i))
+					time.AfterFunc(time.Until(plus(t0, i)), func() { r.log(time.Now(), fmt.Sprint("n=", i)) })
+				}
+				until(t0, 30+second)
+				loadFile(r, ruleFile(groupWith("g", 10, 0, one), groupWith("h", 10, 0, two+", "+rule)))
+				until(t0, 200)
+				for _, s := range slices.DeleteFunc(r.take(), func(s sent) bool { return !s.firing() }) {
+					got = append(got, s.Labels.Get("n"))
+				}
+				assert.Subset(r.t, got, want)
+			})
+		})
+	}
+}

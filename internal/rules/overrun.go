@@ -1,6 +1,9 @@
 package rules
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // overrun is where a group stood when its node heard of an edit. Up to there it had gone on with the text before.
 // Those evaluations have taken effect, so a follower must go over them with that text too.
@@ -19,10 +22,36 @@ func (p *progress) overruns(g *Group) []overrun {
 }
 
 func (p *pass) noteOverruns() {
-	p.state.Overruns = slices.DeleteFunc(slices.Clone(p.before.overruns(p.latest)), func(o overrun) bool {
+	all := slices.Clone(p.before.overruns(p.latest))
+	if len(all) > len(p.before.noted) {
+		p.oweOverrun(&all[len(all)-1])
+	}
+	p.state.Overruns = slices.DeleteFunc(all, func(o overrun) bool {
 		return o.At < p.state.At-ledgerSpan.Milliseconds() || o.Text < p.latest.oldest().began()
 	})
 	p.state.Text = p.latest.began()
+}
+
+// oweOverrun has the alerting rules that have moved in owe the evaluations which an overrun has made without them.
+// The groups that they have left may have heard of the edit, and then nobody has looked at those rows.
+func (p *pass) oweOverrun(o *overrun) {
+	g := p.latest
+	stale := g.past[slices.IndexFunc(g.past, func(text *Group) bool { return text.began() == o.Text })]
+	for key, moves := range g.movedIn {
+		if _, has := p.state.Rules[key]; has || !slices.ContainsFunc(moves, func(from placement) bool { return from.arrived > o.Text }) {
+			continue
+		}
+		for at := g.nextOf(key, stale.lastRow()); at <= o.At; at = g.nextOf(key, at) {
+			if r := g.textAt(at).rule(key); r != nil && r.Alerting {
+				p.state.Rules[key] = Result{Owed: at}
+				owed := map[string]int64{key: at}
+				maps.Copy(owed, o.Owed)
+				o.Owed = owed
+				p.changed = true
+				break
+			}
+		}
+	}
 }
 
 // asEvaluated returns the group with the texts for each row time that one of its rules really had.
