@@ -241,3 +241,23 @@ func TestARuleThatMovesMissesNoRowThatItsNewGroupHasOverrun(t *testing.T) {
 		})
 	}
 }
+
+// Its reader has made that evaluation with the group's old text, and the rule itself with the new one.
+func TestARuleThatMakesUpAnOverrunFailsNoReplayOfItsReader(t *testing.T) {
+	const rule, reader = "{alert: Hot, expr: heat > 5}", `{alert: Reads, expr: 'sum(ALERTS{alertname="Hot"}) > 0'}`
+	for _, offsets := range [][2]int{{0, 0}, {0, 25}} {
+		for _, together := range []string{rule + ", " + reader, reader + ", " + rule} {
+			for second := range 10 {
+				withRig(t, func(r *rig) {
+					t0 := loadFile(r, ruleFile(groupWith("g", 10, offsets[0], bystander+", "+rule), groupWith("h", 10, offsets[1], reader)))
+					r.write(plus(t0, 20), 9, "heat")
+					r.start()
+					until(t0, 60+second)
+					loadFile(r, ruleFile(groupWith("g", 10, offsets[0], bystander), groupWith("h", 10, offsets[1], together)))
+					until(t0, 250)
+					assert.Empty(r.t, r.blind(), "%v, %s, %d s", offsets, together, second)
+				})
+			}
+		}
+	}
+}

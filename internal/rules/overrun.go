@@ -1,9 +1,6 @@
 package rules
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
 // overrun is where a group stood when its node heard of an edit. Up to there it had gone on with the text before.
 // Those evaluations have taken effect, so a follower must go over them with that text too.
@@ -24,7 +21,7 @@ func (p *progress) overruns(g *Group) []overrun {
 func (p *pass) noteOverruns() {
 	all := slices.Clone(p.before.overruns(p.latest))
 	if len(all) > len(p.before.noted) {
-		p.oweOverrun(&all[len(all)-1])
+		p.oweOverrun(all[len(all)-1])
 	}
 	p.state.Overruns = slices.DeleteFunc(all, func(o overrun) bool {
 		return o.At < p.state.At-ledgerSpan.Milliseconds() || o.Text < p.latest.oldest().began()
@@ -34,7 +31,8 @@ func (p *pass) noteOverruns() {
 
 // oweOverrun has the alerting rules that have moved in owe the evaluations which an overrun has made without them.
 // The groups that they have left may have heard of the edit, and then nobody has looked at those rows.
-func (p *pass) oweOverrun(o *overrun) {
+// Followers keep to the overrun's text all the same, since the group's other rules have read what that gave.
+func (p *pass) oweOverrun(o overrun) {
 	g := p.latest
 	stale := g.past[slices.IndexFunc(g.past, func(text *Group) bool { return text.began() == o.Text })]
 	for key, moves := range g.movedIn {
@@ -42,11 +40,8 @@ func (p *pass) oweOverrun(o *overrun) {
 			continue
 		}
 		for at := g.nextOf(key, stale.lastRow()); at <= o.At; at = g.nextOf(key, at) {
-			if r := g.textAt(at).rule(key); r != nil && r.Alerting {
+			if r := g.textAt(at).rule(key); r != nil && r.Alerting && at > g.writtenElsewhere(key, g.textAt(at)) {
 				p.state.Rules[key] = Result{Owed: at}
-				owed := map[string]int64{key: at}
-				maps.Copy(owed, o.Owed)
-				o.Owed = owed
 				p.changed = true
 				break
 			}

@@ -8,9 +8,13 @@ Status: fixed
 So up to 5 s of rows fell between two windows, if the rule's range was its interval, as it always is in TraceQL. Nothing was written off, and replays keep to the text that was really used.
 The oracle does not see this, since it does not judge which evaluations are made in worlds whose edits race.
 
-**Fix.** When a pass notes an overrun, each alerting rule that has moved in owes the evaluations of it (`pass.oweOverrun`). The overrun says so too, so replays use the new text for them.
+**Fix.** When a pass notes an overrun, each alerting rule that has moved in owes the evaluations of it (`pass.oweOverrun`). It does not owe rows that it has had in its old group.
+
+**A wrong guess.** At first replays used the new text for those evaluations too. A rule of the same group that reads the moved one's `ALERTS` had used the old text, so their replays waited for each other, and `replay_failed` paged. Seed 92000030 of `drawLeaps` showed that, with edits that race, and `TestARuleThatMakesUpAnOverrunFailsNoReplayOfItsReader` does now.
 
 **Cost.** Such an evaluation is made at the group's next pass, so its page can be an interval late. If the same edit has raised the group's `query_offset`, it can be made before that has passed.
-A recording rule that moves still misses that one sample. A rule that is new begins after the overrun, as before.
+It is not replayed, so a late row of just those seconds is still missed. A recording rule that moves still misses that one sample. A rule that is new begins after the overrun, as before.
 
 **Test.** `TestARuleThatMovesMissesNoRowThatItsNewGroupHasOverrun` failed before, for 2 of the 10 seconds of an interval.
+
+**Seen beside it, and not examined.** With edits that race, seed 92000118 of `drawLeaps` commits a recorded sample over another, with and without this fix. It is the only one of 300 such worlds to fail.
