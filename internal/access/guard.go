@@ -65,12 +65,13 @@ type Guard struct {
 	// Tokens, which is set before the first request, finds whom a token of a policy's issuer stands for. If it is nil, none counts.
 	Tokens func(p *Policy, token string) (*Caller, error)
 
-	client  *bucket.Client
-	exposed bool
-	log     *slog.Logger
-	view    atomic.Pointer[view]
-	nudge   chan struct{}
-	opened  time.Time
+	client      *bucket.Client
+	exposed     bool
+	sendsAlerts bool
+	log         *slog.Logger
+	view        atomic.Pointer[view]
+	nudge       chan struct{}
+	opened      time.Time
 	// adopted is told of each new view.
 	adopted round.Broadcast
 	// confirmed is when the last successful read of the policy began.
@@ -100,7 +101,16 @@ type view struct {
 // Open reads the policy. A node that is exposed to the network serves nothing
 // while authentication is off.
 func Open(ctx context.Context, client *bucket.Client, exposed bool, log *slog.Logger) (*Guard, error) {
-	g := &Guard{client: client, exposed: exposed, log: log, nudge: make(chan struct{}, 1), opened: time.Now()}
+	return open(ctx, client, exposed, true, log)
+}
+
+// OpenWithoutAlerts is Open for a node that sends no alerts, and so need not look for tenants' Alertmanagers that the policy has lost.
+func OpenWithoutAlerts(ctx context.Context, client *bucket.Client, exposed bool, log *slog.Logger) (*Guard, error) {
+	return open(ctx, client, exposed, false, log)
+}
+
+func open(ctx context.Context, client *bucket.Client, exposed, sendsAlerts bool, log *slog.Logger) (*Guard, error) {
+	g := &Guard{client: client, exposed: exposed, sendsAlerts: sendsAlerts, log: log, nudge: make(chan struct{}, 1), opened: time.Now()}
 	g.view.Store(&view{})
 	if err := g.Refresh(ctx); err != nil {
 		return nil, err
@@ -186,7 +196,7 @@ func (g *Guard) mayBeRestored(p Policy) bool {
 // keepRevoked holds a policy against the stored revocations and the last one's. If a restore has taken those back too, it stores them again.
 func (g *Guard) keepRevoked(ctx context.Context, p *Policy, last Policy) error {
 	p.revoked = p.revoked.join(last.revoked)
-	if isFirst := g.confirmed.Load() == nil; !isFirst && !p.LetsIn() && maps.Equal(p.revoked, p.listed) {
+	if seeksLost := g.sendsAlerts && g.confirmed.Load() == nil; !seeksLost && !p.LetsIn() && maps.Equal(p.revoked, p.listed) {
 		return nil
 	}
 	lacks, err := p.dropRevoked(ctx, g.client)
