@@ -78,3 +78,10 @@ The first version grew faster than its input, which only the larger run showed:
 
 - Ten times the lines took 33 times as long, 45 s for 3 million. A page had a short time of all services, and a row group has a long time of few, so each was decoded many times. A full page now divides its keys between the services that it has seen.
 - Ten times the samples took 40 times as long while they were in the tail. A stretch without bounds needed some 40 halvings to come to its rows, and each was a failed scan. It is now halved on a logarithmic scale of age. That took 24 million from 44 s to 17 s, which is still slower than from blocks.
+
+## A second model's tests
+
+Exports ran beside writes while query nodes were killed, paused and replaced, and while shards split. Each either said that it had failed, or had every earlier row once. An export of 2 million lines had as many as a query counted, and so had its import.
+With 400 slow exports of eight tenants on a node of 1 GiB, another tenant's query took under 0.1 s, and the node peaked at 901 MiB. The exporting tenant's own queries can then time out.
+Time still grows faster than the number of series: 40,000 of one sample each took 0.4 s of CPU, and 400,000 took 7.2 s, in single runs. The likely cause is that each page goes through more series than it returns.
+The bugs are [export-1](bugs/export-1-an-export-outlives-its-credential.md), [export-2](bugs/export-2-a-broken-line-and-a-zero.md) and [export-5](bugs/export-5-a-slow-reader-is-cut-off.md).
