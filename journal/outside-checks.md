@@ -441,4 +441,149 @@ A node of 9c8b5b76 refuses the store. **Builds from before and after the compres
 
 ## The last check of this release
 
-The seeds were written here before the code was frozen. They are those of the suite plus 700,000, and 710001 to 710020 for further runs.
+A model that wrote none of the code added P374 to P391 to the list, and taught the witness what it lacked. All runs shared eight cores, up to six at a time, so they say nothing of speed.
+The seeds of the last check were written here before the code was frozen at da2fac69. They are those of the suite plus 700,000, and 710001 to 710020 for further runs. No seed was run twice.
+
+### The suite on da2fac69
+
+`SHIFT=700000 LANES=5 lab/witness/suite`. Its 27 runs had 636 faults, 234,815 acknowledged writes, 531,289 answered reads and 19,962 alerts that had to fire.
+
+| Seed | Faults | Writes | Reads | Alerts | Result |
+|---|---|---|---|---|---|
+| 700005 | 14 | 8,668 | 16,548 | 405 | all held |
+| 700006 | 35 | 10,007 | 24,501 | 860 | all held |
+| 700007 | 7 | 13,127 | 31,132 | 647 | all held |
+| 700009 | 0 | 10,441 | 27,040 | 485 | all held |
+| 700010 | 47 | 29,077 | 55,974 | 2,255 | all held |
+| 700011 | 16 | 9,804 | 22,866 | 480 | all held |
+| 700012 | 25 | 6,136 | 15,714 | 795 | all held |
+| 700013 | 10 | 28,792 | 69,591 | 1,690 | all held |
+| 700015 | 73 | 26,221 | 58,203 | 1,816 | all held |
+| 700016 | 21 | 6,455 | 15,302 | 477 | all held |
+| 700017 | 48 | 2,883 | 6,176 | 270 | all held |
+| 700018 | 50 | 4,718 | 7,791 | 488 | all held |
+| 700201 | 26 | 2,724 | 6,380 | 253 | all held |
+| 700202 | 17 | 5,063 | 10,414 | 1,114 | all held |
+| 700203 | 26 | 9,830 | 25,194 | 688 | all held |
+| 700401 | 9 | 14,356 | 25,692 | 390 | all held |
+| 700402 | 3 | 7,555 | 12,592 | 1,662 | all held |
+| 700403 | 3 | 6,086 | 11,248 | 653 | all held |
+| 700501 | 9 | 1,946 | 4,436 | 203 | all held |
+| 700601 | 22 | 6,069 | 26,069 | 605 | all held |
+| 700602 | 17 | 4,615 | 7,567 | 843 | all held |
+| 700603 | 39 | 3,243 | 6,859 | 406 | all held |
+| 700604 | 33 | 3,755 | 21,560 | 644 | all held |
+| 700605 | 37 | 3,330 | 5,004 | 439 | all held |
+| 700606 | 36 | 4,044 | 10,402 | 732 | all held |
+| 707102 | 9 | 2,414 | 4,322 | 326 | all held |
+| 726007 | 4 | 3,456 | 2,712 | 336 | all held |
+
+| Aim | What shows that it was met |
+|---|---|
+| Packet loss | The kernel dropped 115,952 packets of peers, of the bucket and of clients, in network namespaces of the runs' own |
+| Sheets | Reads of often asked metrics selected 606,672 series, and the nodes' counters say that 630,903 came from sheets. The counters include the rules' reads and any others, so they do not tie one answer to a sheet |
+| Flushes without query nodes | Nodes that only ingest put 1,508 blocks. Packs were not built, so there are none to check |
+| Backups | 55 were whole, and 11 were killed or failed. Nodes served 16 restored or salvaged stores, and answered 6,028 reads of them |
+| Narrowed readers | 397,325 checks of reads and tails, by credential, by a person's groups and by header |
+| The disk cache | 5,335 files were spoilt, and reads rejected 146 |
+| Retention by selector | 2,387 reads. They show that rows stay, and not that they go in time |
+| Exports | 7,334 exports, each held to what a strong read owes. None had `--keep-going` |
+
+### Runs on later commits
+
+BASE is a build of 060914c1, and OLD one of 9c8b5b76.
+
+| Commit | Seed | Seconds | Flags | Faults | Writes | Reads | Alerts | Result |
+|---|---|---|---|---|---|---|---|---|
+| 919b69fc | 710002 | 240 | `-spanrules -ownreceivers -exports -teams -across -profile stalls -writers 1 -reads 10 -gap 4s -longest 20s -sequences 3 -roles "ingest,query ingest,query ingest,query" -faults "cutpeers cutpeers slow pause kill receiver receiver outage edit crash"` | 61 | 3,203 | 5,441 | 622 | all held |
+| 919b69fc | 710003 | 200 | `-beside BASE -probes -ledgers 1 -across -zones 3 -writers 1 -reads 10 -gap 8s -roles "ingest ingest ingest ingest query query ingest,query"` | 17 | 3,650 | 6,591 | 553 | all held |
+| 919b69fc | 710004 | 150 | `-before OLD -probes -ledgers 1 -across -gap 8s -roles "ingest ingest query query ingest,query" -writers 1 -reads 10` | 24 | 2,724 | 4,494 | 400 | all held |
+
+### Runs before the freeze
+
+| Commit | Seed | Seconds | Flags | Faults | Writes | Reads | Alerts | Result |
+|---|---|---|---|---|---|---|---|---|
+| 060914c1 | 640001 | 420 | `-probes -ledgers 1 -across -zones 3 -faults "all newqueriers stutter cutzone pausezone falseok spoil"` | 37 | 16,085 | 37,493 | 953 | **P78 (2 of 1718), P83 (1 of 8096)**: see n |
+| 060914c1 | 640002 | 300 | `-bulk 1000 -memory 384MiB -compact 10s -across` | 24 | 11,583 | 24,658 | 1,154 | all held |
+| 060914c1 | 640003 | 300 | `-faults "badrecord tailaway badobject lateretry" -compact 30s -gap 5s -profile stalls -sequences 1 -zones 1 -roles "ingest ingest query query" -writers 1 -reads 10` | 4 | 5,871 | 9,738 | 675 | all held |
+| 060914c1 | 640004 | 300 | `-probes -across -faults "all abuses scenes"` | 25 | 12,537 | 28,564 | 1,417 | all held |
+| 060914c1 | 640005 | 240 | `-faults "rollback nocheckpoint kill pause late cutpeers" -ledgers 1` | 18 | 10,896 | 17,446 | 551 | all held |
+| 060914c1 | 640010 | 70 | `-sheets 1 -teams -backups 2 -disks -selectors -ledgers 1 -across -profile stalls -gap 5s -longest 10s -writers 1 -reads 15 -roles "ingest ingest,query query" -faults "loss rot kill loss"` | 17 | 1,783 | 6,147 | 236 | all held |
+| 060914c1 | 640011 | 90 | `-lie "wide immortal future past unaudited unselected unused lossless idle" -sheets 1 -teams -backups 2 -disks -selectors -ledgers 1 -across -profile stalls -gap 3s -longest 5s -writers 2 -reads 15 -roles "ingest ingest query" -faults "loss rot noqueriers"` | 6 | 5,072 | 6,464 | 227 | failed, as it must: see below |
+| 060914c1 | 640012 | 240 | `-sheets 2 -teams -backups 3 -disks -selectors -ledgers 1 -probes -across -zones 3 -faults "all loss loss loss loss loss rot rot rot" -gap 10s -writers 1 -reads 20` | 18 | 4,759 | 20,867 | 715 | all held |
+| 060914c1 | 640013 | 240 | `-sheets 1 -teams -backups 3 -ledgers 2 -across -zones 2 -profile stalls -faults "noqueriers kill term loss pause cutbucket" -roles "ingest ingest ingest query query" -gap 10s -writers 1 -reads 10` | 15 | 4,794 | 9,970 | 559 | all held |
+| 25244d42 | 640020 | 200 | `-beside BASE -sheets 1 -teams -backups 2 -probes -ledgers 1 -across -zones 3 -writers 1 -reads 20 -gap 8s -faults "all loss loss"` | 18 | 4,513 | 15,987 | 1,005 | all held |
+| 25244d42 | 640021 | 200 | `-backups 4 -ledgers 2 -selectors -across -profile stalls -writers 1 -reads 10 -gap 6s -longest 15s -roles "ingest ingest,query query" -faults "late latecommits linger drop spoil errors kill pause slow falseok"` | 35 | 3,391 | 6,909 | 406 | all held |
+| 25244d42 | 640022 | 200 | `-sheets 3 -teams -across -compact 30s -profile stalls -writers 1 -reads 10 -gap 6s -longest 15s -roles "ingest ingest query query query" -faults "loss loss latecommits late join newqueriers kill pause stutter cutbucket oneway"` | 35 | 3,820 | 21,755 | 798 | all held |
+| 25244d42 | 640023 | 200 | `-backups 3 -ledgers 1 -across -profile stalls -sequences 1 -gap 8s -longest 14s -roles "ingest ingest,query query" -writers 1 -reads 5 -faults "rollback nocheckpoint badobject badrecord kill"` | 4 | 4,191 | 5,602 | 411 | all held |
+| 623d4144 | 640031 | 150 | `-spanrules -ownreceivers -across -profile stalls -writers 1 -reads 5 -gap 6s -longest 20s -roles "ingest ingest,query query query" -faults "kill cutbucket cutbucket outage pause isolate receiver crash errors loss"` | 23 | 2,771 | 3,998 | 317 | all held |
+| 623d4144 | 640033 | 30 | `-lie "unseen shared" -spanrules -ownreceivers -faults none -writers 1 -reads 5 -roles ingest,query` | 0 | 3,618 | 5,604 | 57 | failed, as it must: see below |
+| 060914c1 | 640040 | 330 | `-across -profile stalls -writers 1 -reads 2 -gap 3s -longest 20s -sequences 3 -roles "ingest,query ingest,query ingest,query" -faults "cutpeers cutpeers slow pause kill"` | 91 | 4,803 | 5,608 | 1,115 | all held |
+| e3fbdc06 | 640050 | 200 | `-beside BASE -probes -ledgers 1 -across -zones 3 -writers 1 -reads 20 -gap 8s -roles "ingest ingest ingest ingest query query ingest,query"` | 19 | 4,808 | 11,105 | 1,073 | all held |
+| e3fbdc06 | 640051 | 150 | `-before OLD -probes -ledgers 1 -across -gap 8s -roles "ingest ingest query query ingest,query" -writers 1 -reads 15` | 18 | 3,981 | 8,693 | 553 | all held |
+| e3fbdc06 | 640052 | 200 | `-flushers -across -zones 1 -profile stalls -gap 6s -longest 12s -bulk 300 -memory 512MiB -compact 5s -roles "ingest ingest ingest query ingest,query" -writers 1 -reads 15 -faults "kill term term stutter stutter pause cutpeers oneway isolate cutbucket linger termrolling termslow outage"` | 31 | 5,113 | 9,800 | 696 | all held |
+| e3fbdc06 | 640061 | 80 | `-exports -teams -selectors -across -profile stalls -writers 1 -reads 30 -gap 4s -longest 10s -roles "ingest ingest,query query" -faults "kill pause join cutpeers latecommits"` | 17 | 2,142 | 7,143 | 165 | all held |
+| e3fbdc06 | 640063 | 15 | `-lie half -exports -faults none -writers 1 -reads 60 -roles ingest,query` | 0 | 663 | 4,376 | 28 | failed, as it must: see below |
+
+The suite was also begun on ca411f16 with `SHIFT=650000`, and stopped after nine runs to make room for the last check.
+
+| Seed | Faults | Writes | Reads | Alerts | Result |
+|---|---|---|---|---|---|
+| 650007 | 7 | 11,035 | 29,066 | 631 | all held |
+| 650009 | 0 | 9,330 | 26,239 | 504 | all held |
+| 650010 | 48 | 24,452 | 40,626 | 2,183 | **P7 (2 of 2183)**: see o |
+| 650013 | 9 | 26,570 | 68,099 | 1,830 | **P35 (1 of 12271), P39 (1 of 370)**: see p |
+| 650015 | 72 | 25,183 | 55,810 | 1,890 | all held |
+| 650401 | 9 | 14,237 | 26,607 | 371 | all held |
+| 650402 | 3 | 6,695 | 10,403 | 1,454 | all held |
+| 650601 | 31 | 6,182 | 26,180 | 773 | all held |
+| 650602 | 16 | 5,644 | 8,129 | 835 | all held |
+
+- n. A row was acknowledged 70 ms after its evaluation, and a replay found it before the next one, so one cause had two episodes. The alert fired without a break. Four seconds after its end, one receiver got the first episode's end too.
+  No page was lost or repeated. Faults were on, so P141 allows it, and the witness asks for more here than P78 and P83 say. Neither Pail nor the check was changed.
+- o. **Pail was at fault:** [routing-1](bugs/routing-1-an-end-that-spoke-for-another-alertmanager.md). Two alerts were paged, but the built-in alert left out their time. The same steps could lose a page. **da2fac69 still has this bug,** and 02bf9dc0 mends it.
+  The first guess, that a write-off is lost whenever its node stops before the next pass, was only half of the cause. Seed 640040 aimed at it on the older build, and did not meet it.
+- p. An `any` read of an hour's window waited 20 s for a block while the bucket was down, which is the limit [CHK-5](bugs/chk-5-any-read-of-an-uncached-block.md).
+  And one write was refused for want of CPU with no fault on. Six runs then took about seven of the eight cores, and tests were compiled beside them.
+
+### The planted lies
+
+| Lie | What it does | What caught it |
+|---|---|---|
+| `wide` | sends a narrowed read with the whole tenant's credential | P374 to P377 |
+| `immortal` | gives a credential an hour in place of 30 s | P378 |
+| `past`, `future` | restores an earlier or a later backup than the record says | P367 and the ledgers; P369 |
+| `unselected` | sets no selector's retention | P382, with P1 and P37 |
+| `lossless`, `idle`, `unused` | drops no packets, or counts no blocks, sheets or copies | the demands for evidence |
+| `unaudited` | only turns the verdict on deletions' events, so it shows little | P380 |
+| `unseen`, `shared` | records spans that were not sent, or gives the tenant no Alertmanager of its own | P389; P388 |
+| `half` | takes a row out of some answers | P390, with P10 |
+
+Seed 640011 had the first nine at once. The findings that it printed for P1, P37, P47 to P49 and P160 were those of `unselected` and `past`. No lie was aimed at the values of a sheet or of a disk's copy, which have the checks of every read.
+
+### What was checked, and how
+
+The list has 381 promises.
+
+| How | Promises |
+|---|---|
+| By a record, on da2fac69 or later (109) | P1 to P14, P18, P21, P23, P24, P28, P29, P34, P35, P37 to P39, P41, P43, P44, P46 to P51, P53 to P55, P58, P59, P61 to P63, P65 to P67, P69, P74 to P81, P83, P84, P86 to P90, P92, P93, P96 to P98, P100 to P102, P105, P114 to P121, P124, P133 to P139, P160, P161, P176, P177, P194, P201, P342, P367 to P370, P374 to P378, P380, P382 to P384, P388 to P390 |
+| By the same record, under another number (13) | P17, P19, P20, P26, P27, P36, P40, P42, P104, P109, P110, P186, P290 |
+| Not by the witness, so at most by the project's own tests and checkers (254) | P15, P16, P22, P25, P30 to P33, P45, P52, P56, P57, P60, P64, P68, P70 to P73, P82, P85, P91, P94, P95, P99, P103, P106 to P108, P111 to P113, P122, P123, P125 to P132, P140 to P149, P162 to P175, P178 to P185, P187 to P193, P195 to P200, P202 to P235, P237 to P289, P291 to P298, P300, P302 to P304, P306 to P318, P320 to P341, P343 to P366, P371 to P373, P379, P381, P385 to P387, P391 |
+| Not at all | P236's policy, P299, P301's routing, P305 and P319, since nothing has run on AWS, in a pod or with Grafana |
+
+A record checks many of its promises only in part. It has nothing of P160's repairs, P368's refusals, P375's writes, P378's tails, P383's deletions, P384's memory or a change of P388's Alertmanagers, and of P380 only deletions.
+Nobody traced each promise of the third row to a test. P182 has met only emulators, P237 and P244 only stand-ins, and P307 only Linux on amd64. P15, P185 and P365 are [measured apart](../docs/performance.md).
+
+### Tests that were read a second time
+
+| Test | Verdict |
+|---|---|
+| `activity`: usage covers two periods | **It had been deleted** in 9e638945, while P282 still promised it. It has been back since 0e2fde66, with the same demands. The other edits pass new arguments |
+| `cluster`: scans | As strict. A helper takes a wider type, and two tests were added |
+| The benchmark's bounds on metrics | As strict for the standard fleet. For 1,500 random queries, with up to 60% of the writes in doubt, all 24,490 bounds equal those from before 7cdcdee7, to 12 digits. That did not cover the remembered steps of large graphs. The mixed fleet is new, and allows any value near a pair's failover |
+| The disk cache's warning of a missing copy | Nothing is looser. It is still a warning, and the counter still counts both cases. No test or alert matches either wording |
+| `backup`: the two tests of restores-1 | Right for the new rule, **and narrower:** they demand that the old prefix is refused, and no longer that a store there survives. Their last comparison is of another bucket, and so shows nothing. With the refusal taken out, both fail, and so do four new ones. The manual states the rule and its limits |
+| `lab/sim`: restores in place | Stricter. It demands the refusal, and then all that it did before |
+| `lab/sim`: exports in two tests of deletions | As strict. Both sides are now compared by their rows, as the model's already were |
+| The witness: P34 and P54 | Their times are not demanded while packets between the client and its node are dropped, which only the new fault does. That change, and the new checks, have had no second reader |
