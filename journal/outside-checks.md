@@ -446,7 +446,7 @@ The seeds of the last check were written here before the code was frozen at da2f
 
 ### The suite on da2fac69
 
-`SHIFT=700000 LANES=5 lab/witness/suite`. Its 27 runs had 636 faults, 234,815 acknowledged writes, 531,289 answered reads and 19,962 alerts that had to fire.
+`SHIFT=700000 LANES=5 lab/witness/suite`. Its 30 runs had 659 faults, 241,174 acknowledged writes, 541,968 answered reads and 20,922 alerts that had to fire.
 
 | Seed | Faults | Writes | Reads | Alerts | Result |
 |---|---|---|---|---|---|
@@ -476,13 +476,16 @@ The seeds of the last check were written here before the code was frozen at da2f
 | 700605 | 37 | 3,330 | 5,004 | 439 | all held |
 | 700606 | 36 | 4,044 | 10,402 | 732 | all held |
 | 707102 | 9 | 2,414 | 4,322 | 326 | all held |
+| 711102 | 19 | 2,103 | 3,275 | 315 | all held |
+| 711104 | 4 | 2,240 | 4,153 | 342 | all held |
+| 726006 | 0 | 2,016 | 3,251 | 303 | all held |
 | 726007 | 4 | 3,456 | 2,712 | 336 | all held |
 
 | Aim | What shows that it was met |
 |---|---|
 | Packet loss | The kernel dropped 115,952 packets of peers, of the bucket and of clients, in network namespaces of the runs' own |
 | Sheets | Reads of often asked metrics selected 606,672 series, and the nodes' counters say that 630,903 came from sheets. The counters include the rules' reads and any others, so they do not tie one answer to a sheet |
-| Flushes without query nodes | Nodes that only ingest put 1,508 blocks. Packs were not built, so there are none to check |
+| Flushes without query nodes | Nodes that only ingest put 1,511 blocks. Packs were not built, so there are none to check |
 | Backups | 55 were whole, and 11 were killed or failed. Nodes served 16 restored or salvaged stores, and answered 6,028 reads of them |
 | Narrowed readers | 397,325 checks of reads and tails, by credential, by a person's groups and by header |
 | The disk cache | 5,335 files were spoilt, and reads rejected 146 |
@@ -498,6 +501,9 @@ BASE is a build of 060914c1, and OLD one of 9c8b5b76.
 | 919b69fc | 710002 | 240 | `-spanrules -ownreceivers -exports -teams -across -profile stalls -writers 1 -reads 10 -gap 4s -longest 20s -sequences 3 -roles "ingest,query ingest,query ingest,query" -faults "cutpeers cutpeers slow pause kill receiver receiver outage edit crash"` | 61 | 3,203 | 5,441 | 622 | all held |
 | 919b69fc | 710003 | 200 | `-beside BASE -probes -ledgers 1 -across -zones 3 -writers 1 -reads 10 -gap 8s -roles "ingest ingest ingest ingest query query ingest,query"` | 17 | 3,650 | 6,591 | 553 | all held |
 | 919b69fc | 710004 | 150 | `-before OLD -probes -ledgers 1 -across -gap 8s -roles "ingest ingest query query ingest,query" -writers 1 -reads 10` | 24 | 2,724 | 4,494 | 400 | all held |
+| 7e99a9f9 | 710005 | 200 | `-disks -exports -teams -backups 2 -ledgers 1 -across -profile stalls -writers 1 -reads 20 -gap 6s -longest 15s -roles "ingest ingest,query query" -faults "outage outage cutbucket drop errors loss rot kill pause"` | 37 | 3,319 | 9,213 | 401 | all held |
+| 7e99a9f9 | 710006 | 240 | `-herd 200 -spanrules -ownreceivers -across -profile stalls -writers 1 -reads 5 -gap 5s -longest 20s -roles "ingest query query ingest,query" -faults "receiver receiver edit editaway latecauses kill pause queriers cutbucket crash stutter slow cutpeers"` | 35 | 4,677 | 5,833 | 676 | all held |
+| 7e99a9f9 | 710007 | 200 | `-flushers -beside /work/team/old/frozen -across -zones 1 -profile stalls -gap 6s -longest 12s -roles "ingest ingest ingest ingest query ingest,query" -writers 2 -reads 10 -faults "kill term termslow stutter pause cutpeers isolate cutbucket termrolling outage loss"` | 33 | 7,058 | 11,371 | 407 | all held |
 
 ### Runs before the freeze
 
@@ -567,9 +573,9 @@ The list has 381 promises.
 
 | How | Promises |
 |---|---|
-| By a record, on da2fac69 or later (109) | P1 to P14, P18, P21, P23, P24, P28, P29, P34, P35, P37 to P39, P41, P43, P44, P46 to P51, P53 to P55, P58, P59, P61 to P63, P65 to P67, P69, P74 to P81, P83, P84, P86 to P90, P92, P93, P96 to P98, P100 to P102, P105, P114 to P121, P124, P133 to P139, P160, P161, P176, P177, P194, P201, P342, P367 to P370, P374 to P378, P380, P382 to P384, P388 to P390 |
+| By a record, on da2fac69 or later (110) | P1 to P14, P18, P21, P23, P24, P28, P29, P34, P35, P37 to P39, P41, P43, P44, P46 to P51, P53 to P55, P58, P59, P61 to P63, P65 to P67, P69, P74 to P81, P83, P84, P86 to P90, P92, P93, P96 to P98, P100 to P102, P105, P114 to P121, P124, P133 to P139, P147, P160, P161, P176, P177, P194, P201, P342, P367 to P370, P374 to P378, P380, P382 to P384, P388 to P390 |
 | By the same record, under another number (13) | P17, P19, P20, P26, P27, P36, P40, P42, P104, P109, P110, P186, P290 |
-| Not by the witness, so at most by the project's own tests and checkers (254) | P15, P16, P22, P25, P30 to P33, P45, P52, P56, P57, P60, P64, P68, P70 to P73, P82, P85, P91, P94, P95, P99, P103, P106 to P108, P111 to P113, P122, P123, P125 to P132, P140 to P149, P162 to P175, P178 to P185, P187 to P193, P195 to P200, P202 to P235, P237 to P289, P291 to P298, P300, P302 to P304, P306 to P318, P320 to P341, P343 to P366, P371 to P373, P379, P381, P385 to P387, P391 |
+| Not by the witness, so at most by the project's own tests and checkers (253) | P15, P16, P22, P25, P30 to P33, P45, P52, P56, P57, P60, P64, P68, P70 to P73, P82, P85, P91, P94, P95, P99, P103, P106 to P108, P111 to P113, P122, P123, P125 to P132, P140 to P146, P148, P149, P162 to P175, P178 to P185, P187 to P193, P195 to P200, P202 to P235, P237 to P289, P291 to P298, P300, P302 to P304, P306 to P318, P320 to P341, P343 to P366, P371 to P373, P379, P381, P385 to P387, P391 |
 | Not at all | P236's policy, P299, P301's routing, P305 and P319, since nothing has run on AWS, in a pod or with Grafana |
 
 A record checks many of its promises only in part. It has nothing of P160's repairs, P368's refusals, P375's writes, P378's tails, P383's deletions, P384's memory or a change of P388's Alertmanagers, and of P380 only deletions.
