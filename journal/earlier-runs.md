@@ -2,6 +2,109 @@
 
 The machines and the method are those of [docs/performance.md](../docs/performance.md).
 
+## While format 5 was built
+
+These were the published figures until the last runs.
+
+### The standard load, in three zones
+
+```sh
+bin/pail-lab bench --scale 0.1 --zones 3 --memory 8GiB --age 60m --seconds 240 --json
+```
+
+These are three runs at 41e36eb9, on one machine. All began from one store, 70 minutes old, that 8170ebf0 had saved. They are shorter than the ten minutes that a published run should have. Nothing was given up.
+
+| | Target | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| **Write then read**, p99 | 300 ms | **265** | **267** | **271** |
+| Dollars a month: **a miss** | 2,600 | 2,658 | 2,645 | 2,676 |
+| Busy cores: **a miss** | 6.4 | 6.8 | 7.3 | 6.5 |
+| Memory, GB: **a miss** | 20 | 19.8 | 20.3 | 20.3 |
+| Acknowledged to visible, p99 | 1,000 ms | 117 | 115 | 103 |
+| Rule, p99: plain, with a token, strong | 50, 50, 400 ms | 14, 15, 279 | 15, 17, 260 | 14, 15, 259 |
+| Trace by id, panel, log search, p99 | 250, 500, 1,000 ms | 140, 16, 278 | 156, 17, 275 | 148, 16, 299 |
+
+The ingesters take 3 of the cores. The query nodes have 18 of the 20 GB, since in that build both replicas cached 70 minutes of every metric.
+
+### Against earlier versions
+
+These are three runs of each on a new store, the first pair side by side on 16 cores each, and the second by turns. 36f832a is the first version that did the main job, and it has no zones.
+
+| Load | Commit | Write then read, p99, ms | Cores | GB | Dollars a month |
+|---|---|---|---|---|---|
+| Scale 0.1 in three zones, 330 s, with a node killed every 10 s | 9c8b5b76 | 263, 268, 264 | 6.3, 6.1, 6.1 | 10.1 to 10.7 | 2,640 to 2,660 |
+| | f4f5b9a1 | 261, 264, 265 | **6.0, 5.7, 5.7** | 11.6 to 12.8 | 2,550 to 2,570 |
+| Scale 0.05 in one zone, 300 s | 36f832a | 572, 564, 575 | 3.5, 2.8, 3.3 | 33 to 34 | 1,720 to 1,780 |
+| | f13a6130 | **252, 263, 259** | 2.5, 2.4, 2.8 | 5.8 to 5.9 | 890 |
+
+Searches of traces have a worse p99 than in both older versions. [The journal](returning-alone.md) has the other figures.
+
+In a second comparison, one service had nine tenths of the metrics of scale 0.03, and three query nodes shared one core for 330 s. The target is a p99 of 250 ms for rules, in every 10 s after the first 20.
+
+| | The median 10 s, ms | The worst, ms | Operations given up |
+|---|---|---|---|
+| 9c8b5b76 | 1,990, 16,007, 16,330 | given up | 2,082, 2,432, 4,645 |
+| f13a6130, on another day: **a miss in one run** | **44, 48, 54** | 136, 335, 177 | none |
+
+### The whole fleet
+
+**Pail has carried the whole fleet for 21 minutes, at nearly three times its target. After large losses its reads take a minute or more to recover.**
+These runs had 198 ingesters and 48 query nodes, on 66 separate machines with 300 cores. The stand-in and the generators had 48 more machines. Hosts stole about 12% of all time, and over a third of some machines'.
+
+| A new store, at 49254e9f | Target | Measured |
+|---|---|---|
+| Write then read, from minute 1 to 21: median, **p99** | 450 ms | 308, **1,290** |
+| Its p99 in the median and the worst 10 s | | 705, 6,362 |
+| Rules, p99 | 100 ms | 129 |
+| A cold start under the whole load | 15 s | 20 s |
+| Busy cores; memory; requests a month | 60; 160 GB; $8,000 | 104; 194 GB; $8,900 |
+
+Nothing was given up, all 2.9 million answers were right, and every audit ended. The slowest generator ran 544 ms late at p99, and the median one 28 ms, which counts in the figures.
+
+Three later runs of six to nine minutes had losses. All 3.2 million answers were right, and **no write was given up**. Their hosts differed much in speed, and so did their calm p99s.
+
+| | Target | 852c2a28 | 355f3c26 | cb5d59af, on the slowest hosts |
+|---|---|---|---|---|
+| Calm: the p99 of each 10 s, ms | 450 | 430 to 569 | 428 to 1,283 | 589 to 2,794 |
+| Calm: busy cores | 60 | 76 | 71 | 85 |
+| A zone lost for 40 s: the worst p99 | | | 2.9 s | |
+| A third lost for 40 s: recovered after | 15 s | | 60 s | 80 s |
+| All query nodes replaced: recovered after | 30 s | 40 s | 60 s | **not in 70 s** |
+| Reads given up | 0 | 200 | 5,906 | 40,052 |
+
+The last release, 9c8b5b76, held 1.1 s for four minutes in one run, and in another **collapsed with no fault** after two.
+No run has held on an hour of data, and neither a partition nor 1,000 nodes has been run at this load on this design. [The journal](where-the-time-goes.md) has every run, and where the time goes.
+
+### Uneven machines, faults and worse buckets
+
+`pail-lab bench --uneven` had a p99 of 329 ms in its latest run of three minutes, against a target of 400. **When the ingesters run out of CPU, it still gives operations up,** and then recovers.
+[The journal](saturation.md) has those runs.
+
+These are single runs of 40 s at scale 0.04, on twelve cores of a busy machine:
+
+| `pail-lab bench` | Target | Write then read, p99, ms | Dollars a month |
+|---|---|---|---|
+| `--uneven --slow-queriers 2` | 450 | 367 | 2,260 |
+| `--profile narrow`, on 21 + 6 nodes | 600 | 595 | 5,520 |
+| `--profile together`, likewise | 400 | 321 | 1,890 |
+
+With a node killed every 10 s, the target is 400 ms. It is met above, but at b5f5c28, with 27 nodes crowded on 8 cores, three runs had 367, 1,041 and 1,138 ms.
+
+### The scenarios
+
+**Of the five [scenarios](../lab/bench/README.md#scenarios) that ran at scale 0.1, only `third` meets its target.** They ran on separate machines, on four builds from near 77f9d24 to c771f6d. [The table of runs](../docs/results/scenarios.csv) has each.
+
+| | Target | Runs |
+|---|---|---|
+| `incident`: worst p99 | about 420 ms | 480, 709, and 12,662 when the stand-in stopped answering |
+| `backfill`: worst p99 | about 415 ms | 575 |
+| Rules in those four runs: worst p99 | 100 ms | 213, 231, 12,412, 171 |
+| `zone`: worst p99 | 600 ms | 831, 741 |
+| `third`: recovered after | 20 s | **4, 7** |
+| `queriers`: recovered after | 15 s | 52, 31, 68 |
+
+`overload` met its target at scale 0.05 on older builds, and [in the simulation](simulated-cores.md) at 12 and 48 nodes, but not at 260.
+
 ## Against the build in which every ingester flushed
 
 63ce6f5 and b5f5c28 by turns on one machine, at scale 0.1 in three zones, for 180 s on a new store.

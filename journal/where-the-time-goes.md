@@ -249,7 +249,7 @@ No run at this scale has had an hour of data, and one machine holds a tenth of i
 3. On that store, what do a kill every 10 s, a lost zone, a lost third and the replacement of all query nodes cost?
 
 Then the same machines run 1,000 nodes at scale 0.3 for four minutes, and lose a third. On one machine so many nodes collapse for want of cores, which says nothing about Pail's coordination.
-The stand-in's machines get four cores in place of three, since it must keep some 500 GB.
+The stand-in's machines get four cores in place of three, since it must keep some 500 GB. Both runs took 792 core-hours together.
 
 ### A thousand nodes
 
@@ -266,3 +266,48 @@ All 161,716 answers were right and the audits ended. **But the target of 20 s fo
 The reads recovered within 10 s. The writes of two zones did not. When their flushers died, the senders went on to the spares, and their machines ran out of CPU. Hand-overs then seemed lost, and so many flushed alone that the open lanes rose from 49 to 511.
 Their connections tripled, and the ingesters' CPU doubled. The last 20 s show the same on a smaller scale, with no fault. This is read from counters, since no profile was taken then.
 It is the known weakness of [many nodes on few cores](bugs/fle-1-208-nodes-after-a-fault.md). Nothing was changed for it: another rule for when to flush alone would be a guess, and no second run was left to try it in.
+
+### The long run
+
+**It was not one build.** It began on 060914c1. In minutes 21 to 24 the ingesters were replaced by d0aef645 with the new choice of flushers, and in minutes 45 to 52 every node by da2fac69. The few fixes after that have not run on the fleet.
+
+| Minutes | What happened | Write then read, p99, ms | Rules, p99, ms | Cores | GB |
+|---|---|---|---|---|---|
+| 0 to 1 | A cold start | 483 | 79 | 73 | 102 |
+| 1 to 14 | Nothing | 1,468 | 90 | 81 | 208 |
+| 14 to 21 | Nothing, **but one zone gave up 15,510 writes** | 10,687 | 116 | 86 | 210 |
+| 21 to 24 | The ingesters were upgraded | 648 | 90 | 88 | 212 |
+| 24 to 44 | Nothing | 604 | 109 | 90 | 251 |
+| 45 to 52 | All nodes were upgraded, one query node every 8 s | 607 | 124 | 96 | 312 |
+| 52 to 60 | Nothing, with cold caches | 942 | 304 | 98 | 376 |
+| **60 to 70** | **Nothing** | **671** | **142** | **100** | **390** |
+| 70 to 73 | A node was killed every 10 s | 787 | 139 | 99 | 371 |
+| 73 to 76 | A zone was lost for 40 s | 2,766 | 923 | 114 | 382 |
+| 76 to 78 | A third was lost for 40 s | 9,967 | 8,205 | 119 | 415 |
+| 78 to 82 | All query nodes were replaced | Given up | 28,125 | 103 | 317 |
+
+No answer was found wrong, no node crashed, and the 24 audits ended in 42 to 66 s. But 721,039 of the 11,375,844 answers could not be judged. A generator knows only its own writes, and excuses an answer that another's late or given-up write could explain.
+Most are probably graphs that covered minute 15, but the report does not say. The store ended with 556 GB in 39,000 objects.
+
+**Merges and caches hold on an hour of data.** The backlog stayed under 27 epochs in calm, and the number of objects under 31,000. Searches held too, at a price: the query nodes read 2.6 GB a second from the bucket in minutes 60 to 70, and gets cost $4,700 a month.
+Of their 68 cores, keeping up had 19 seconds of a core each second, short reads 19, merges 15 and long reads 10. The ingesters took 32 throughout. The block caches had 166 GB and the tails 51.
+The upgrade raised both the memory and the gets, and they did not come down. Probably each node then cached parts of more shards, and had lost the blocks that it had written itself.
+
+#### A zone's flushers on too few machines
+
+Hosts steal time in bursts, so at some moments only one or two of a zone's six machines counted as fit. They then got all three flushers and the first spares. With two or more, a machine had five of its six cores busy, a segment took 120 to 190 ms to build, and a record 180 to 300.
+Its flushers declined 8,000 hand-overs a second, and all senders moved together to the next spare, whose machine then filled. In minute 15 that went on for a minute, while other machines were half idle.
+
+[The leader now spreads flushers and spares](quick-flushers.md#several-flushers-on-one-host). Before that, 17 of 129 windows of 10 s had a p99 of over 2 s. In the 20 minutes after it, the worst was 3.2 s, and 8 of 120 were over 1 s.
+That is one run, in which the hosts' load also changed. Senders still move between spares together.
+
+#### Losses cost far more on an hour of data
+
+With six minutes stored, a zone's loss had cost little. Now, after each loss, the surviving or new replicas have cold caches for an hour of logs, traces and metrics.
+
+- After the zone's loss, every shard was served again within 10 s. But long reads then queued for cores, about 3,000 at a time, and the nodes read 4.7 GB a second. That lasted until a minute after the zone was back.
+- After the replacement, all shards were served within 30 s, and no part of the store was swamped. Then scans waited for warming, for up to a minute. Loading took two to three times the cores that keeping up usually does.
+- The machines were only 50 to 75% busy on average. So some nodes were full and others not. After the replacement, merges began again only after three minutes, and the last slow windows came with them.
+- Of the 25,212 reads that were given up, 8,769 were graphs across all services, 7,032 other graphs, and 5,022 searches. 3,565 were rules.
+
+So what is left is the cost of a cold replica, and where the cold work goes. Nothing was tried for that, since the run ended with too little time to check a change.
