@@ -59,7 +59,7 @@ func newBridge(from, to placement) *Group {
 	bridge := rows.remains(edit)
 	bridge.File = from.group.File
 	bridge.past = []*Group{start, rows}
-	if bridge.next(0) > resumes && to.text.tickBy(resumes) <= reached {
+	if bridge.next(0) > resumes && to.text.tickBy(resumes) <= reached && !to.mayNeverAlert(edit, resumes) {
 		return nil
 	}
 	return bridge

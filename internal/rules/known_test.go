@@ -262,24 +262,3 @@ func TestBugStallsThatFollowEachOtherStartNoAlert(t *testing.T) {
 		withRig(t, func(r *rig) { assert.Empty(r.t, playStalls(r, 29, second), second) })
 	}
 }
-
-// The rule moves to a group that the edit pauses, and from there to a shorter interval before the pause is over.
-func TestBugARuleThatMovesTwiceInAPauseMissesNoSpan(t *testing.T) {
-	if known.Bug(t, "routing-6", `expected: 1 actual : 0`) {
-		return
-	}
-	withRig(t, func(r *rig) {
-		const rule = `{alert: Failed, expr: "{} | count_over_time() > 0"}`
-		loadFile(r, ruleFile(groupWith("g", 10, 30, rule), groupWith("h", 10, 0, bystander)))
-		t0 := time.Now()
-		r.start()
-		until(t0, 140)
-		r.span(testSpan{service: "shop", start: time.Now()})
-		until(t0, 144)
-		loadFile(r, ruleFile(groupWith("h", 60, 30, rule), groupWith("g", 10, 0, bystander)))
-		until(t0, 153)
-		loadFile(r, ruleFile(groupWith("g", 25, 0, rule)))
-		until(t0, 600)
-		assert.Equal(r.t, 1, episodesIn(r.take()))
-	})
-}

@@ -115,9 +115,15 @@ func (w placement) addSeamFor(to placement) {
 	if to.text.began() >= w.text.until {
 		resumes = max(resumes, reached)
 	}
-	if to.text.tickBy(resumes) > w.group.textFor(w.rule.key, reached).tickBy(reached) {
+	if to.text.tickBy(resumes) > w.group.textFor(w.rule.key, reached).tickBy(reached) || to.mayNeverAlert(w.text.until, resumes) {
 		w.group.addSeam(reached, w.rule)
 	}
+}
+
+// mayNeverAlert reports whether an alerting heir must wait after an edit, before it gets past some row time. Another edit may
+// take its text away by then, when it is too late for a seam. So its first window cannot be counted on for earlier rows.
+func (w placement) mayNeverAlert(edit, row int64) bool {
+	return w.rule.Alerting && edit-w.text.offset() < row
 }
 
 // addSeamIfUnevaluated has a rule evaluated as it leaves its group, if that is before its first time. Followers find

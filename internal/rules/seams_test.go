@@ -2,8 +2,10 @@ package rules
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -195,5 +197,59 @@ func TestARuleThatGetsALabelAsItMovesLeavesNoHoleInItsMetric(t *testing.T) {
 				assert.Empty(r.t, r.story())
 			})
 		}
+	}
+}
+
+// The rule moves to a group that the edit pauses, and from there to a shorter interval before the pause is over.
+func TestARuleThatMovesTwiceInAPauseMissesNoSpan(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const rule = `{alert: Failed, expr: "{} | count_over_time() > 0"}`
+		loadFile(r, ruleFile(groupWith("g", 10, 30, rule), groupWith("h", 10, 0, bystander)))
+		t0 := time.Now()
+		r.start()
+		until(t0, 140)
+		r.span(testSpan{service: "shop", start: time.Now()})
+		until(t0, 144)
+		loadFile(r, ruleFile(groupWith("h", 60, 30, rule), groupWith("g", 10, 0, bystander)))
+		until(t0, 153)
+		loadFile(r, ruleFile(groupWith("g", 25, 0, rule)))
+		until(t0, 600)
+		assert.Equal(r.t, 1, episodesIn(r.take()))
+	})
+}
+
+// Both edits may change the rule's group, its interval and its offset, and the group that it comes to may be paused already.
+func TestTwoEditsWithinAnOffsetMissNoSpan(t *testing.T) {
+	for _, seed := range []uint64{0, 1, 2, 3, 130, 152} { // the last two have failed
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			withRig(t, func(r *rig) {
+				random := rand.New(rand.NewPCG(seed, 6))
+				edit := func() {
+					const rule = `{alert: Failed, expr: "{} | count_over_time() by (.http.code) > 0"}`
+					names := oneOf(random, []string{"g", "h"}, []string{"h", "g"}, []string{"i", "g"})
+					text := ruleFile(groupWith(names[0], oneOf(random, 10, 25, 60), oneOf(random, 0, 7, 30, 30), rule), groupWith(names[1], 10, oneOf(random, 0, 23), bystander))
+					r.t.Log(time.Now(), text)
+					loadFile(r, text)
+				}
+				edit()
+				t0 := time.Now()
+				r.start()
+				const spans = 50
+				for i := range spans {
+					time.AfterFunc(time.Duration(100+2*i)*time.Second, func() { r.span(testSpan{trace: uint64(i), service: "shop", start: time.Now(), code: i}) })
+				}
+				until(t0, 140+random.IntN(30))
+				edit()
+				time.Sleep(time.Duration(1+random.IntN(25)) * time.Second)
+				edit()
+				until(t0, 400)
+				heard := map[string]bool{}
+				for _, s := range r.take() {
+					heard[s.Labels.Get("http_code")] = true
+				}
+				assert.Equal(r.t, spans, len(heard))
+			})
+		})
 	}
 }

@@ -13,7 +13,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K69](k69-a-trickle-overrates-a-shaped-link.md): after a trickle of small puts, a link that allows bursts is overrated
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
-- [routing-6](routing-6-two-moves-in-a-pause-skip-rows.md): a rule that moves twice within a pause can leave rows between two windows
+- [routing-7](routing-7-a-removed-rules-last-sample.md): two runs disagree on a removed rule's last sample
+- [routing-8](routing-8-a-renamed-group-overwrites-a-sample.md): a renamed group can evaluate a time twice, and change its sample
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [tally-2](tally-2-a-restarted-node-never-finds-its-side.md): a node that restarts on the smaller side of a partition is never found by that side
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
@@ -615,6 +616,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [routing-2, routing-3](routing-2-a-policy-that-is-lost-or-unread.md): a lost policy sent a tenant's alerts to the shared Alertmanager, and an unread one stopped all pages
 - [routing-4](routing-4-a-renamed-file-counted-spans-twice.md): renaming the file of span metrics, or one of its groups, counted spans twice
 - [routing-5](routing-5-a-move-lost-the-rows-of-an-overrun.md): a rule that moved lost the rows of an evaluation that its new group had made without it
+- [routing-6](routing-6-two-moves-in-a-pause-skip-rows.md): a rule that moved twice within a pause could leave rows between two windows
 - [RUL-1, PRO-2](rul-1-alerts-on-another-groups-series.md): after an outage, an alert on a series that another group records was never raised
 - [RUL-10](rul-10-a-redirect-counted-as-delivery.md): a redirect in front of Alertmanager counted as delivery
 - [RUL-11](rul-11-a-lost-index.md): a missing `rules/index` was taken for a store without rules

@@ -17,5 +17,4 @@ It is not replayed, so a late row of just those seconds is still missed. A recor
 
 **Test.** `TestARuleThatMovesMissesNoRowThatItsNewGroupHasOverrun` failed before, for 2 of the 10 seconds of an interval.
 
-**Seen beside it, and not examined.** With edits that race, seed 92000118 of `drawLeaps` commits a recorded sample over another, with and without this fix. It is the only one of 300 such worlds to fail.
-Seed 94000143 of `draw` lacks one recorded sample after several edits, as it does at 060914c1. It is the only one of 600 new seeds to fail.
+**Seen beside it.** [routing-7](routing-7-a-removed-rules-last-sample.md) and [routing-8](routing-8-a-renamed-group-overwrites-a-sample.md), which are both older than this fix.

@@ -40,3 +40,19 @@ func TestBugRareBakeriesAgreeWithTheReference(t *testing.T) {
 		report(t, judgeByReference(t, drawBakery(seed)))
 	}
 }
+
+func TestBugTwoRunsAgreeOnARemovedRulesLastSample(t *testing.T) {
+	if known.Flaky(t, "routing-7", `samples differ from the calm run: r95`) {
+		return
+	}
+	demand(t, draw(94000143))
+}
+
+func TestBugEditsThatRaceOverwriteNoSample(t *testing.T) {
+	if known.Flaky(t, "routing-8", `an evaluation took effect twice: at \S+ r01`) {
+		return
+	}
+	w := drawLeaps(92000118)
+	w.racing = true
+	demand(t, w)
+}
