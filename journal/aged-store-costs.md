@@ -157,3 +157,50 @@ The figures are for both query nodes, after the first 150 s.
 
 I had guessed that one query's own second read kept pages, and the second row shows that it did not. A page now stays for 75 to 90 s. Less would lose the pages of a dashboard that is refreshed each minute.
 This gain is the model's, and was not measured on running nodes.
+
+## Format 5 against format 4, at scale 0.1
+
+The aim for a store of 70 minutes was a write-then-read p99 of 260 ms, 4.5 cores, 12 GB and $2,600 a month. **da2fac69 misses the first three, and is within $8 of the last, on either side.
+It takes more memory than 9c8b5b76 did, and its panels' p99 is seven times as long.**
+
+```sh
+pail-lab bench --scale 0.1 --zones 3 --memory 8GiB --age 60m --json --saved-store ../aged --source CHECKOUT --seconds 240
+```
+
+The generator and the stand-in were da2fac69's throughout. Nodes of 9c8b5b76 aged the store once, in 599 s of loading and 108 s of settling, with seed 85842258528562. It took 39 GiB, in a `tmpfs`.
+Each run began from it, and measured from an age of 69 minutes. The new build raised its format at each start. The runs went by turns, in the order of the columns, on a virtual machine with 32 AMD EPYC cores and 128 GiB that ran nothing else.
+They lasted 240 or 300 s so that all six fitted in an hour, which is shorter than a published run should be, and than a round of merges.
+
+**The machine's host was busy during the first two old runs,** as the second row shows. So only the third pair compares the builds, and the first two show no gain.
+
+| | Aim | Old 1 | New 1 | Old 2 | New 2 | Old 3 | New 3 |
+|---|---|---|---|---|---|---|---|
+| Seconds measured | | 240 | 240 | 240 | 240 | 300 | 300 |
+| Core-seconds spent waiting for the host, in the whole run | | 2,074 | 7 | 2,629 | 123 | 3 | 4 |
+| **Write then read**, p99, ms: **a miss** | 260 | 351 | 264 | 749 | 265 | 265 | 264 |
+| Its worst 10 s | | 513 | 314 | 2,358 | 293 | 318 | 314 |
+| Cores: **a miss** | 4.5 | 9.55 | 6.93 | 10.35 | 7.32 | 7.07 | 6.67 |
+| Those of ingesters; of query nodes | | 4.01; 5.54 | 2.92; 4.01 | 4.27; 6.08 | 3.07; 4.25 | 2.97; 4.10 | 2.79; 3.87 |
+| GB at the highest: **a miss** | 12 | 21.3 | 28.6 | 21.5 | 27.2 | 21.2 | 28.7 |
+| GB in the last 10 s | | 18.8 | 22.8 | 19.1 | 22.2 | 19.3 | 23.5 |
+| The highest GB of ingesters; of query nodes | | 2.1; 19.2 | 2.5; 26.1 | 2.2; 19.3 | 2.5; 24.7 | 2.0; 19.2 | 2.5; 26.3 |
+| Dollars a month: **one miss** | 2,600 | 2,683 | 2,594 | 2,725 | 2,605 | 2,686 | 2,592 |
+| GETs a second; MB/s between zones | | 438; 1.74 | 384; 0.54 | 431; 1.75 | 392; 0.54 | 445; 1.72 | 381; 0.53 |
+| Acknowledged to visible, p99, ms | | 133 | 105 | 354 | 103 | 107 | 114 |
+| `rule`, likewise | | 59 | 12 | 199 | 13 | 16 | 11 |
+| `rule_token` | | 63 | 16 | 137 | 16 | 19 | 15 |
+| `rule_strong`: **two misses** | 165 | 342 | 164 | 716 | 183 | 265 | 172 |
+| `panel` | | 72 | 155 | 181 | 150 | 20 | 139 |
+| `panel_all` | | 124 | 23 | 341 | 22 | 32 | 19 |
+| `log_search` | | 354 | 215 | 961 | 245 | 302 | 213 |
+| `trace_by_id` | | 180 | 152 | 386 | 146 | 142 | 147 |
+| `trace_search`, of 250 to 390 searches | | 738 | 547 | 995 | 471 | 626 | 635 |
+
+No run gave anything up, retried or had a wrong answer, and each was audited in full.
+
+- **Strong reads, searches of logs and the traffic between zones gained.** The main job did not move. The 6% fewer cores of the third pair are less than the new runs differ among themselves.
+- **Memory grew by 7 GB at the peak and by about 4 GB after it,** nearly all on the query nodes. The peak is in the first 10 s, and it falls to 22 GB within about 80 s.
+  [Caching the hour on demand](hour-on-demand.md) was meant to halve the tails, and no saving shows here. No profile was taken, so the cause is not known.
+- **The slow panels may be first graphs,** which read the bucket since that same change. Every run starts its nodes anew, and settling asks for no metrics. That is a guess, and a longer run would test it.
+- **The new build read blocks that the old one wrote,** as it would just after an upgrade. It settled for 106 to 110 s where the old took 92, presumably to merge them by its own rules.
+  A store that it has aged itself may cost more or less, and that was not run.
