@@ -442,7 +442,7 @@ A node of 9c8b5b76 refuses the store. **Builds from before and after the compres
 ## The last check of this release
 
 A model that wrote none of the code added P374 to P391 to the list, and taught the witness what it lacked. All runs shared eight cores, up to six at a time, so they say nothing of speed.
-The seeds of the last check were written here before the code was frozen at da2fac69. They are those of the suite plus 700,000, and 710001 to 710020 for further runs. No seed was run twice.
+The seeds of the last check were written here before the code was frozen at da2fac69. They are those of the suite plus 700,000, and 710001 to 710020 for further runs. Only seed 650010 was run twice, the second time after its bug had been mended.
 
 ### The suite on da2fac69
 
@@ -484,7 +484,7 @@ The seeds of the last check were written here before the code was frozen at da2f
 | Aim | What shows that it was met |
 |---|---|
 | Packet loss | The kernel dropped 115,952 packets of peers, of the bucket and of clients, in network namespaces of the runs' own |
-| Sheets | Reads of often asked metrics selected 606,672 series, and the nodes' counters say that 630,903 came from sheets. The counters include the rules' reads and any others, so they do not tie one answer to a sheet |
+| Sheets | Reads of often asked metrics selected 606,672 series, and the nodes' counters say that 630,903 came from sheets. The counters include all other reads, which took 51,625 in seed 710005, a run without such metrics. So by estimate sheets served most of those reads, but no single answer is tied to one |
 | Flushes without query nodes | Nodes that only ingest put 1,511 blocks. Packs were not built, so there are none to check |
 | Backups | 55 were whole, and 11 were killed or failed. Nodes served 16 restored or salvaged stores, and answered 6,028 reads of them |
 | Narrowed readers | 397,325 checks of reads and tails, by credential, by a person's groups and by header |
@@ -504,6 +504,14 @@ BASE is a build of 060914c1, and OLD one of 9c8b5b76.
 | 7e99a9f9 | 710005 | 200 | `-disks -exports -teams -backups 2 -ledgers 1 -across -profile stalls -writers 1 -reads 20 -gap 6s -longest 15s -roles "ingest ingest,query query" -faults "outage outage cutbucket drop errors loss rot kill pause"` | 37 | 3,319 | 9,213 | 401 | all held |
 | 7e99a9f9 | 710006 | 240 | `-herd 200 -spanrules -ownreceivers -across -profile stalls -writers 1 -reads 5 -gap 5s -longest 20s -roles "ingest query query ingest,query" -faults "receiver receiver edit editaway latecauses kill pause queriers cutbucket crash stutter slow cutpeers"` | 35 | 4,677 | 5,833 | 676 | all held |
 | 7e99a9f9 | 710007 | 200 | `-flushers -beside /work/team/old/frozen -across -zones 1 -profile stalls -gap 6s -longest 12s -roles "ingest ingest ingest ingest query ingest,query" -writers 2 -reads 10 -faults "kill term termslow stutter pause cutpeers isolate cutbucket termrolling outage loss"` | 33 | 7,058 | 11,371 | 407 | all held |
+| 7e99a9f9 | 710008 | 150 | `-probes -ledgers 1 -across -zones 3 -gap 8s -writers 1 -reads 20 -faults "all loss"` | 14 | 4,059 | 9,588 | 985 | all held |
+| d70cb076 | 650010 | 240 | `-across -compact 30s -memory 512MiB -writers 3 -zones 3 -roles "ingest,query ingest,query ingest,query"` | 24 | 16,317 | 31,888 | 867 | all held |
+| d70cb076 | 710010 | 420 | `-across -compact 30s -memory 512MiB -writers 3 -zones 3 -roles "ingest,query ingest,query ingest,query"` | 36 | 19,111 | 37,925 | 1,523 | all held |
+| d70cb076 | 710011 | 240 | `-herd 200 -spanrules -ownreceivers -across -profile stalls -writers 1 -reads 5 -gap 5s -longest 20s -roles "ingest query query ingest,query" -faults "edit edit edit editaway blindrules receiver kill pause queriers cutbucket crash cutpeers"` | 42 | 3,941 | 4,681 | 503 | all held |
+| d70cb076 | 710012 | 200 | `-exports -sheets 2 -teams -backups 3 -disks -selectors -ledgers 1 -across -profile stalls -gap 6s -longest 15s -writers 1 -reads 10 -roles "ingest ingest query query" -faults "loss loss rot kill pause outage edit term"` | 44 | 3,456 | 16,497 | 656 | all held |
+
+The product's code in d70cb076 is that of 8845b3f3, the last fix. The whole suite was not run on it.
+No run moves a rule to a paused group or a longer offset, or revokes a credential during an export, so only their own tests check those fixes. A seed does not repeat the timing, so the second run of 650010 does not show that routing-1 is gone.
 
 ### Runs before the freeze
 
@@ -512,18 +520,18 @@ BASE is a build of 060914c1, and OLD one of 9c8b5b76.
 | 060914c1 | 640001 | 420 | `-probes -ledgers 1 -across -zones 3 -faults "all newqueriers stutter cutzone pausezone falseok spoil"` | 37 | 16,085 | 37,493 | 953 | **P78 (2 of 1718), P83 (1 of 8096)**: see n |
 | 060914c1 | 640002 | 300 | `-bulk 1000 -memory 384MiB -compact 10s -across` | 24 | 11,583 | 24,658 | 1,154 | all held |
 | 060914c1 | 640003 | 300 | `-faults "badrecord tailaway badobject lateretry" -compact 30s -gap 5s -profile stalls -sequences 1 -zones 1 -roles "ingest ingest query query" -writers 1 -reads 10` | 4 | 5,871 | 9,738 | 675 | all held |
-| 060914c1 | 640004 | 300 | `-probes -across -faults "all abuses scenes"` | 25 | 12,537 | 28,564 | 1,417 | all held |
-| 060914c1 | 640005 | 240 | `-faults "rollback nocheckpoint kill pause late cutpeers" -ledgers 1` | 18 | 10,896 | 17,446 | 551 | all held |
 | 060914c1 | 640010 | 70 | `-sheets 1 -teams -backups 2 -disks -selectors -ledgers 1 -across -profile stalls -gap 5s -longest 10s -writers 1 -reads 15 -roles "ingest ingest,query query" -faults "loss rot kill loss"` | 17 | 1,783 | 6,147 | 236 | all held |
+| 060914c1 | 640005 | 240 | `-faults "rollback nocheckpoint kill pause late cutpeers" -ledgers 1` | 18 | 10,896 | 17,446 | 551 | all held |
 | 060914c1 | 640011 | 90 | `-lie "wide immortal future past unaudited unselected unused lossless idle" -sheets 1 -teams -backups 2 -disks -selectors -ledgers 1 -across -profile stalls -gap 3s -longest 5s -writers 2 -reads 15 -roles "ingest ingest query" -faults "loss rot noqueriers"` | 6 | 5,072 | 6,464 | 227 | failed, as it must: see below |
 | 060914c1 | 640012 | 240 | `-sheets 2 -teams -backups 3 -disks -selectors -ledgers 1 -probes -across -zones 3 -faults "all loss loss loss loss loss rot rot rot" -gap 10s -writers 1 -reads 20` | 18 | 4,759 | 20,867 | 715 | all held |
 | 060914c1 | 640013 | 240 | `-sheets 1 -teams -backups 3 -ledgers 2 -across -zones 2 -profile stalls -faults "noqueriers kill term loss pause cutbucket" -roles "ingest ingest ingest query query" -gap 10s -writers 1 -reads 10` | 15 | 4,794 | 9,970 | 559 | all held |
+| 060914c1 | 640004 | 300 | `-probes -across -faults "all abuses scenes"` | 25 | 12,537 | 28,564 | 1,417 | all held |
 | 25244d42 | 640020 | 200 | `-beside BASE -sheets 1 -teams -backups 2 -probes -ledgers 1 -across -zones 3 -writers 1 -reads 20 -gap 8s -faults "all loss loss"` | 18 | 4,513 | 15,987 | 1,005 | all held |
 | 25244d42 | 640021 | 200 | `-backups 4 -ledgers 2 -selectors -across -profile stalls -writers 1 -reads 10 -gap 6s -longest 15s -roles "ingest ingest,query query" -faults "late latecommits linger drop spoil errors kill pause slow falseok"` | 35 | 3,391 | 6,909 | 406 | all held |
-| 25244d42 | 640022 | 200 | `-sheets 3 -teams -across -compact 30s -profile stalls -writers 1 -reads 10 -gap 6s -longest 15s -roles "ingest ingest query query query" -faults "loss loss latecommits late join newqueriers kill pause stutter cutbucket oneway"` | 35 | 3,820 | 21,755 | 798 | all held |
-| 25244d42 | 640023 | 200 | `-backups 3 -ledgers 1 -across -profile stalls -sequences 1 -gap 8s -longest 14s -roles "ingest ingest,query query" -writers 1 -reads 5 -faults "rollback nocheckpoint badobject badrecord kill"` | 4 | 4,191 | 5,602 | 411 | all held |
 | 623d4144 | 640031 | 150 | `-spanrules -ownreceivers -across -profile stalls -writers 1 -reads 5 -gap 6s -longest 20s -roles "ingest ingest,query query query" -faults "kill cutbucket cutbucket outage pause isolate receiver crash errors loss"` | 23 | 2,771 | 3,998 | 317 | all held |
 | 623d4144 | 640033 | 30 | `-lie "unseen shared" -spanrules -ownreceivers -faults none -writers 1 -reads 5 -roles ingest,query` | 0 | 3,618 | 5,604 | 57 | failed, as it must: see below |
+| 25244d42 | 640022 | 200 | `-sheets 3 -teams -across -compact 30s -profile stalls -writers 1 -reads 10 -gap 6s -longest 15s -roles "ingest ingest query query query" -faults "loss loss latecommits late join newqueriers kill pause stutter cutbucket oneway"` | 35 | 3,820 | 21,755 | 798 | all held |
+| 25244d42 | 640023 | 200 | `-backups 3 -ledgers 1 -across -profile stalls -sequences 1 -gap 8s -longest 14s -roles "ingest ingest,query query" -writers 1 -reads 5 -faults "rollback nocheckpoint badobject badrecord kill"` | 4 | 4,191 | 5,602 | 411 | all held |
 | 060914c1 | 640040 | 330 | `-across -profile stalls -writers 1 -reads 2 -gap 3s -longest 20s -sequences 3 -roles "ingest,query ingest,query ingest,query" -faults "cutpeers cutpeers slow pause kill"` | 91 | 4,803 | 5,608 | 1,115 | all held |
 | e3fbdc06 | 640050 | 200 | `-beside BASE -probes -ledgers 1 -across -zones 3 -writers 1 -reads 20 -gap 8s -roles "ingest ingest ingest ingest query query ingest,query"` | 19 | 4,808 | 11,105 | 1,073 | all held |
 | e3fbdc06 | 640051 | 150 | `-before OLD -probes -ledgers 1 -across -gap 8s -roles "ingest ingest query query ingest,query" -writers 1 -reads 15` | 18 | 3,981 | 8,693 | 553 | all held |
