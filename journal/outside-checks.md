@@ -494,7 +494,7 @@ The seeds of the last check were written here before the code was frozen at da2f
 
 ### Runs on later commits
 
-BASE is a build of 060914c1, and OLD one of 9c8b5b76.
+BASE is a build of 060914c1, FROZEN one of da2fac69, and OLD one of 9c8b5b76.
 
 | Commit | Seed | Seconds | Flags | Faults | Writes | Reads | Alerts | Result |
 |---|---|---|---|---|---|---|---|---|
@@ -503,7 +503,7 @@ BASE is a build of 060914c1, and OLD one of 9c8b5b76.
 | 919b69fc | 710004 | 150 | `-before OLD -probes -ledgers 1 -across -gap 8s -roles "ingest ingest query query ingest,query" -writers 1 -reads 10` | 24 | 2,724 | 4,494 | 400 | all held |
 | 7e99a9f9 | 710005 | 200 | `-disks -exports -teams -backups 2 -ledgers 1 -across -profile stalls -writers 1 -reads 20 -gap 6s -longest 15s -roles "ingest ingest,query query" -faults "outage outage cutbucket drop errors loss rot kill pause"` | 37 | 3,319 | 9,213 | 401 | all held |
 | 7e99a9f9 | 710006 | 240 | `-herd 200 -spanrules -ownreceivers -across -profile stalls -writers 1 -reads 5 -gap 5s -longest 20s -roles "ingest query query ingest,query" -faults "receiver receiver edit editaway latecauses kill pause queriers cutbucket crash stutter slow cutpeers"` | 35 | 4,677 | 5,833 | 676 | all held |
-| 7e99a9f9 | 710007 | 200 | `-flushers -beside /work/team/old/frozen -across -zones 1 -profile stalls -gap 6s -longest 12s -roles "ingest ingest ingest ingest query ingest,query" -writers 2 -reads 10 -faults "kill term termslow stutter pause cutpeers isolate cutbucket termrolling outage loss"` | 33 | 7,058 | 11,371 | 407 | all held |
+| 7e99a9f9 | 710007 | 200 | `-flushers -beside FROZEN -across -zones 1 -profile stalls -gap 6s -longest 12s -roles "ingest ingest ingest ingest query ingest,query" -writers 2 -reads 10 -faults "kill term termslow stutter pause cutpeers isolate cutbucket termrolling outage loss"` | 33 | 7,058 | 11,371 | 407 | all held |
 | 7e99a9f9 | 710008 | 150 | `-probes -ledgers 1 -across -zones 3 -gap 8s -writers 1 -reads 20 -faults "all loss"` | 14 | 4,059 | 9,588 | 985 | all held |
 | d70cb076 | 650010 | 240 | `-across -compact 30s -memory 512MiB -writers 3 -zones 3 -roles "ingest,query ingest,query ingest,query"` | 24 | 16,317 | 31,888 | 867 | all held |
 | d70cb076 | 710010 | 420 | `-across -compact 30s -memory 512MiB -writers 3 -zones 3 -roles "ingest,query ingest,query ingest,query"` | 36 | 19,111 | 37,925 | 1,523 | all held |
