@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -105,8 +106,14 @@ var alarming = regexp.MustCompile(`(?m)^.*(panic|DATA RACE|damaged).*$`)
 func (c *Client) readLogs(processes []*launch.Process) {
 	for _, p := range processes {
 		log, err := os.ReadFile(p.Log)
-		if c.Incident(err); alarming.Match(log) {
-			c.Incident(fmt.Errorf("%s logged: %.1000s", p.Name, alarming.Find(log)))
+		c.Incident(err)
+		if line := firstAlarm(log); line != nil {
+			c.Incident(fmt.Errorf("%s logged: %.1000s", p.Name, line))
 		}
 	}
+}
+
+// firstAlarm returns the first alarming line of a log, or nil. Sound nodes list the folder for damaged objects, and in an outage that fails.
+func firstAlarm(log []byte) []byte {
+	return alarming.Find(bytes.ReplaceAll(log, []byte("list damaged/ "), []byte("list a folder ")))
 }
